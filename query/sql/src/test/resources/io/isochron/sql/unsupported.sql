@@ -2,7 +2,6 @@ with x as (delete from stock returning *) select 1
 select * from (select * from t for update) u
 select * from t for update skip locked
 select * into copied from t
-select * from t tablesample system (10)
 select '{{1}}'::int[]
 select (1, 2)
 select t from t

@@ -33,6 +33,7 @@ public final class Functions {
     DecimalFunctions.addTo(OVERLOADS);
     DoubleFunctions.addTo(OVERLOADS);
     Buckets.addTo(OVERLOADS);
+    Samples.addTo(OVERLOADS);
     TextFunctions.addTo(OVERLOADS);
     PatternFunctions.addTo(OVERLOADS);
     TimeFunctions.addTo(OVERLOADS);

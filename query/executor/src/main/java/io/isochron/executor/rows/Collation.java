@@ -1,21 +1,21 @@
 package io.isochron.executor.rows;
 
-import io.isochron.core.bytes.Bytes;
-import io.isochron.executor.value.Doubles;
-import java.util.stream.IntStream;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.KeySort;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.Bytes;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.DataType.Kind;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.SortKey;
+import io.isochron.executor.value.Doubles;
 import io.isochron.executor.value.SortBytes;
 import io.isochron.executor.value.ValueOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +109,8 @@ public final class Collation {
 
   /** The bytes of each row. */
   public BytesVector encode(Rows rows) {
-    if (IntStream.range(0, orders.length).allMatch(i -> rows.column(i) instanceof LongVector && !rows.column(i).mayHaveNulls())) {
+    if (IntStream.range(0, orders.length)
+        .allMatch(i -> rows.column(i) instanceof LongVector && !rows.column(i).mayHaveNulls())) {
       return encodeLongs(rows);
     }
     ByteSink out = new ByteSink();
@@ -142,7 +143,8 @@ public final class Collation {
       boolean doubles = isDouble(i);
       for (int row = 0, at = i * (1 + Long.BYTES); row < rows.count(); row++, at += width) {
         bytes[at] = PRESENT;
-        Bytes.setBigEndian(bytes, at + 1, (doubles ? Doubles.sortable(values[row]) : values[row]) ^ flipped);
+        Bytes.setBigEndian(
+            bytes, at + 1, (doubles ? Doubles.sortable(values[row]) : values[row]) ^ flipped);
       }
     }
     int[] offsets = new int[rows.count() + 1];

@@ -1,7 +1,7 @@
 package io.isochron.executor.rows;
 
-import io.isochron.core.bytes.Bytes;
 import io.isochron.core.batch.BytesVector;
+import io.isochron.core.bytes.Bytes;
 
 /** Numbers distinct byte strings. */
 final class StringTable {
@@ -24,7 +24,7 @@ final class StringTable {
     for (int i = 0; i < count; i++) {
       hashes[i] = (int) RowHashes.of(values, rows[i]);
     }
-    
+
     int[] numbers = new int[count];
     long[] table = slots;
     for (int i = 0; i < count; i++) {
@@ -34,7 +34,8 @@ final class StringTable {
     }
     for (int i = 0; i < count; i++) {
       int guess = numbers[i];
-      if (guess >= strings.size() || guess >= 0 && strings.prefix(guess) != values.prefix(rows[i])) {
+      if (guess >= strings.size()
+          || guess >= 0 && strings.prefix(guess) != values.prefix(rows[i])) {
         numbers[i] = KeyTable.ABSENT;
       }
     }
@@ -84,11 +85,15 @@ final class StringTable {
     }
     strings.append(values, row);
     slots[slot] = (long) hash << Integer.SIZE | strings.size();
-    if (strings.size() > slots.length / 2) { grow(); }
+    if (strings.size() > slots.length / 2) {
+      grow();
+    }
     return strings.size() - 1;
   }
 
-  private void grow() { long[] old = slots; slots = new long[2 * old.length];
+  private void grow() {
+    long[] old = slots;
+    slots = new long[2 * old.length];
     int mask = slots.length - 1;
     for (long entry : old) {
       if (entry != 0) {

@@ -96,6 +96,9 @@ final class FromBinder {
   }
 
   private From item(SqlNode item) {
+    if (item instanceof SqlCall call && call.getKind() == SqlKind.TABLESAMPLE) {
+      return Sampling.bind(item(call.operand(0)), call, queries, outer);
+    }
     boolean aliased = item.getKind() == SqlKind.AS;
     List<SqlNode> parts = aliased ? ((SqlCall) item).getOperandList() : List.of(item);
     From from;

@@ -135,11 +135,16 @@ final class QueryBinder {
     Expr value =
         inner == null
             ? new ExprBinder(this, outer, clause).bind(count)
-            : new ExprBinder(new QueryBinder(binding, inner, seen), outer, clause)
-                .bind(((SqlSelect) inner.root()).getSelectList().getFirst());
+            : setAside(inner, clause, outer);
     return binding
         .parameters()
         .learn(Constants.fold(Exprs.assign(value, DataType.BIGINT, "argument of " + clause)));
+  }
+
+  /** Binds an expression that was parsed apart, as a SELECT of its own. */
+  Expr setAside(Syntax select, String clause, Scope outer) {
+    return new ExprBinder(new QueryBinder(binding, select, seen), outer, clause)
+        .bind(((SqlSelect) select.root()).getSelectList().getFirst());
   }
 
   private Relation with(SqlWith with, Ending ending, Scope outer) {

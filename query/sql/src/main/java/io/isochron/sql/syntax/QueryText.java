@@ -91,6 +91,7 @@ final class QueryText {
   private final List<Token> lines = new ArrayList<>();
   private final List<Syntax.Slot> slots = new ArrayList<>();
   private final Deque<Level> levels = new ArrayDeque<>();
+  private final List<List<Token>> samples = new ArrayList<>();
   private boolean awaitsSet;
 
   /** What was last written, if it was a keyword or a sign; "?" for a value; otherwise "name". */
@@ -123,6 +124,11 @@ final class QueryText {
 
   List<Syntax.Slot> slots() {
     return slots;
+  }
+
+  /** For each TABLESAMPLE, the places of its percentage and of its seed, if it has one. */
+  List<List<Token>> samples() {
+    return samples;
   }
 
   private void checkSize() {
@@ -410,6 +416,8 @@ final class QueryText {
       qualifiedOperator();
     } else if (tokens.accept("for", "system_time")) {
       period(token);
+    } else if (tokens.accept("tablesample")) {
+      sample(token);
     } else if (tokens.accept("collate")) {
       tokens.accept("pg_catalog", ".");
       if (!Set.of("C", "POSIX", "default").contains(tokens.peek().text())) {
@@ -482,6 +490,36 @@ final class QueryText {
       write(token, test + tokens.next().text());
     }
     last = "?";
+  }
+
+  /** Calcite takes only numbers here, so it gets the clause's own number as the seed. */
+  private void sample(Token token) {
+    if (!tokens.acceptAny("bernoulli", "system")) {
+      throw tokens.peek().isName()
+          ? tokens.error(
+              SqlState.UNDEFINED_OBJECT,
+              "tablesample method " + tokens.peek().text() + " does not exist")
+          : tokens.syntaxError();
+    }
+    write(token, "tablesample bernoulli (50) repeatable (" + samples.size() + ")");
+    Token percentage = enclosed();
+    samples.add(
+        tokens.accept("repeatable") ? List.of(percentage, enclosed()) : List.of(percentage));
+    last = ")";
+  }
+
+  /** Sets aside an expression in parentheses, and gives its place. */
+  private Token enclosed() {
+    Token first = tokens.peek();
+    tokens.expect("(");
+    for (int depth = 1; depth > 0; ) {
+      if (tokens.atEnd()) {
+        throw tokens.syntaxError();
+      }
+      Token token = tokens.next();
+      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+    }
+    return new Token(Kind.END, "", first.start(), tokens.peek().start());
   }
 
   private void period(Token token) {

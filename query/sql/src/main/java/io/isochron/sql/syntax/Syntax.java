@@ -16,7 +16,9 @@ import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.avatica.util.Quoting;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDynamicParam;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSampleSpec;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.parser.SqlParser;
@@ -39,6 +41,9 @@ public final class Syntax {
    * @param type set if a type's name stood there instead
    */
   public record Slot(Token token, @Nullable DataType type) {}
+
+  /** A TABLESAMPLE clause. Each part is a SELECT of one expression. */
+  public record Sample(Syntax percentage, Syntax seed) {}
 
   /** Calcite lacks DISTINCT ON, so it comes as a call of this name before the select list. */
   static final String DISTINCT_ON = "distinct on";
@@ -157,9 +162,22 @@ public final class Syntax {
   /** {@code SELECT expression}, if a node stands for an expression after LIMIT or OFFSET. */
   public @Nullable Syntax expression(SqlNode node) {
     Token place = value(node);
-    return place == null || place.kind() != Token.Kind.END
-        ? null
-        : new Syntax(new Tokens(lexer.part("select ", place.start(), place.end())));
+    return place == null || place.kind() != Token.Kind.END ? null : selecting(place);
+  }
+
+  private Syntax selecting(Token place) {
+    return new Syntax(new Tokens(lexer.part("select ", place.start(), place.end())));
+  }
+
+  /** What a call of TABLESAMPLE stands for. Without REPEATABLE, each run draws its own seed. */
+  public Sample sample(SqlCall call) {
+    var number = (SqlSampleSpec.SqlTableSampleSpec) SqlLiteral.sampleValue(call.operand(1));
+    List<Token> places = text.samples().get(number.getRepeatableSeed());
+    return new Sample(
+        selecting(places.getFirst()),
+        places.size() > 1
+            ? selecting(places.getLast())
+            : new Syntax(new Tokens(new Lexer("select (select random())", 0))));
   }
 
   /** The type that the right operand of {@code ::} names. */

@@ -26,7 +26,7 @@ final class Unsupported {
     Token next = tokens.peek(1);
     boolean afterParenthesis = last.equals("(") || last.equals(")");
     return switch (word) {
-      case "overlaps", "tablesample", "variadic" -> upper(word);
+      case "overlaps", "variadic" -> upper(word);
       case "current_time" -> "type time with time zone";
       case "(" -> when(last.equals("set"), "SET with a list of columns");
       case "from" -> when(last.equals("select"), "an empty select list");
