@@ -59,9 +59,13 @@ final class Nodes {
         Deed.of(
             "recover",
             "cluster " + draft.clusterId,
-            "the numbers between deltas %d and %d are skipped; the catalog goes on with %s"
-                .formatted(
-                    draft.before.lastDelta(), recover.nextDelta(), String.join(", ", members))));
+            draft.site.upstream() != null
+                ? "the catalog goes on with " + String.join(", ", members)
+                : "the numbers between deltas %d and %d are skipped; the catalog goes on with %s"
+                    .formatted(
+                        draft.before.lastDelta(),
+                        recover.nextDelta(),
+                        String.join(", ", members))));
     Counters.skipLost(
         draft,
         recover.nextDelta() - ChronoUnit.MICROS.between(Instant.EPOCH, draft.before.stampedAt()));

@@ -21,10 +21,12 @@ import java.util.UUID;
 
 /** Whether a cluster takes writes or follows another, and the steps from one to the other. */
 public final class Sites {
-  /** Further than any primary's log will go, so that no write's id is used at two sites. */
-  private static final long INDEX_JUMP = 1L << 40;
+  /**
+   * Further than a primary's deltas or log will go, so that no number or write's id is used twice.
+   */
+  private static final long JUMP = 1L << 40;
 
-  private static final long INDEX_SPREAD = 1L << 44;
+  private static final long JUMP_SPREAD = 1L << 44;
 
   private Sites() {}
 
@@ -38,13 +40,14 @@ public final class Sites {
 
   /** The same for a standby, which reads that stream itself. */
   public static CatalogState following(CatalogState restored, StreamPosition from, byte[] link) {
-    long index =
-        restored.index()
-            + INDEX_JUMP
-            + Math.floorMod(restored.clusterId().getLeastSignificantBits(), INDEX_SPREAD);
+    long index = beyond(restored.index(), restored.clusterId().getLeastSignificantBits());
     Draft draft = new Draft(restored, index, restored.stampedAt(), true, Labels.NONE);
     follow(draft, from, link);
     return draft.state();
+  }
+
+  private static long beyond(long highest, long random) {
+    return highest + JUMP + Math.floorMod(random, JUMP_SPREAD);
   }
 
   private static void follow(Draft draft, StreamPosition from, byte[] link) {
@@ -193,19 +196,19 @@ public final class Sites {
     } else if (promote.kind() == SiteCommand.Promote.Kind.SWITCHOVER && !upstream.recovered()) {
       record(draft, DeltaRecord.PROMOTE, taken);
     } else {
-      skip(draft, upstream, promote.nextDelta());
-      record(
-          draft,
-          DeltaRecord.PROMOTE,
-          taken + ", and skips the numbers below " + promote.nextDelta());
+      long highest = Math.max(upstream.latestDelta(), draft.nextDelta());
+      // The command may have been made without knowing of the primary's latest jump.
+      long next =
+          promote.nextDelta() >= highest + JUMP
+              ? promote.nextDelta()
+              : beyond(highest, promote.nextDelta());
+      skip(draft, upstream, next);
+      record(draft, DeltaRecord.PROMOTE, taken + ", and skips the numbers below " + next);
     }
   }
 
   private static void skip(Draft draft, Site.Upstream upstream, long next) {
     long last = draft.before.lastDelta();
-    if (next <= Math.max(upstream.latestDelta(), draft.nextDelta())) {
-      throw SqlState.ROLLED_BACK.error("the primary's numbers have jumped meanwhile; try again");
-    }
     Instant known =
         Collections.max(List.of(upstream.completeUntil(), upstream.position().stampedAt()));
     Lineage lineage = draft.lineage;

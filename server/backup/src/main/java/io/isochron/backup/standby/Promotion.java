@@ -120,8 +120,12 @@ public final class Promotion {
   public String describe() {
     UUID old = upstream.position().cluster();
     if (losesNothing()) {
-      return "The primary, cluster %s, answers. It will be fenced: it rolls its open writes back and takes no more.\nThis cluster then gets all its deltas and takes over. Nothing is lost."
-          .formatted(old);
+      return "The primary, cluster %s, answers. It will be fenced: it rolls its open writes back and takes no more.\nThis cluster then gets all its deltas and takes over. Nothing is lost.%s"
+          .formatted(
+              old,
+              upstream.recovered()
+                  ? " Delta numbers and sequences will jump, since this cluster has been recovered."
+                  : "");
     }
     String situation =
         primary == null

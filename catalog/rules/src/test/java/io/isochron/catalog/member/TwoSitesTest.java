@@ -48,7 +48,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two catalogs, one of which replays the stream of the other. */
-class ReplicationTest {
+class TwoSitesTest {
   private static final Schema SCHEMA =
       new Schema(List.of(new Column(6, "id", DataType.BIGINT, true, null)), List.of(6));
   private static final long FAR = 1L << 51;
@@ -323,6 +323,14 @@ class ReplicationTest {
     primary.submit(new SiteCommand.Fence(standby.state().clusterId()));
     SiteCommand demote = new SiteCommand.Demote(standby.state().site().promotion(), Bytes.EMPTY);
     assertRefused(SqlState.HISTORY_GONE, () -> primary.submit(demote));
+  }
+
+  @Test
+  void aPromotionJumpsPastAJumpThatItsCommandDidNotKnowOf() {
+    primary.recover(FAR);
+    standby.catchUp(primary);
+    assertThat(standby.submit(new Promote(Promote.Kind.FAILOVER, FAR + 7)).delta())
+        .isGreaterThan(FAR + (1L << 40));
   }
 
   @Test
