@@ -251,7 +251,7 @@ public abstract class ServerContract extends EngineContract {
     }
     try (Engine engine = provider().open(new SimDisk(0).mount(), 0)) {
       try (Copy copy = engine.open(Trial.ID)) {
-        copy.applyAcross(schemas, deltas.subList(0, 1));
+        copy.applyAcross(_ -> schemas.apply(1), deltas.subList(0, 1));
         copy.applyAcross(schemas, deltas.subList(1, 5));
         copy.applyAcross(schemas, deltas.subList(5, deltas.size()));
       }
