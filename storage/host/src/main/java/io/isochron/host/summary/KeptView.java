@@ -1,6 +1,7 @@
 package io.isochron.host.summary;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
@@ -36,6 +37,8 @@ final class KeptView {
   /** A copy that lacks only small changes has applied them well within this. */
   private static final Duration LEAST_WAIT = Duration.ofMillis(100);
 
+  private static final Duration WAIT_WHILE_LAGGING = Duration.ofMillis(5);
+
   /** Roughly what a scan takes, on one core. */
   private static final long NANOS_A_VERSION = 40;
 
@@ -70,6 +73,9 @@ final class KeptView {
   private volatile NodeTotal total;
   private volatile Deadline rest;
   private boolean closed;
+
+  /** Whether the last read found a copy behind, so that another engine has summaries by now. */
+  private volatile boolean lags;
 
   KeptView(
       SummaryServices services,
@@ -115,6 +121,9 @@ final class KeptView {
 
   /** About what it would cost an engine that keeps no summaries to answer instead. */
   private Duration worthWaiting() {
+    if (lags) {
+      return WAIT_WHILE_LAGGING;
+    }
     return LEAST_WAIT.plusNanos(
         NANOS_A_VERSION * sizes.values().stream().mapToLong(it -> it).sum());
   }
@@ -147,6 +156,7 @@ final class KeptView {
         unkept.add(shards[i]);
       }
     }
+    lags = !refused.isEmpty();
     return new SummaryCalls.Found(true, fits ? sum : null, refused, unkept);
   }
 
@@ -212,16 +222,21 @@ final class KeptView {
     return byShard.computeIfAbsent(shard, _ -> new ShardSummaries(services.memory(), copy));
   }
 
-  /** Brings the summaries of these shards up to what their copies have applied. */
-  void follow(List<Integer> shards, LongPredicate suits, Runnable check) {
+  /**
+   * Brings the summaries of some shards up to what their copies have applied. Returns whether any
+   * copy has more of the table's changes to apply.
+   */
+  boolean follow(Table known, List<Integer> shards, LongPredicate suits, Runnable check) {
     Map<Integer, Outcome> latest = new ConcurrentSkipListMap<>();
     List<Map.Entry<Integer, Long>> behind = new ArrayList<>();
+    boolean moreComes = false;
     for (int shard : rest.hasPassed() ? shards : List.<Integer>of()) {
       try (CopyHandle copy = services.copies().tryAcquire(new CopyId(table, shard))) {
         long applied = copy == null ? 0 : copy.copy().applied();
-        Summary known = find(shard, applied, Long.MAX_VALUE);
-        if (known != null) {
-          latest.put(shard, new Kept(known));
+        moreComes |= applied < known.shards().get(shard).lastChange();
+        Summary kept = find(shard, applied, Long.MAX_VALUE);
+        if (kept != null) {
+          latest.put(shard, new Kept(kept));
         } else if (copy != null && !failed.contains(shard) && suits.test(applied)) {
           behind.add(Map.entry(shard, applied));
         }
@@ -235,6 +250,7 @@ final class KeptView {
     if (!behind.isEmpty()) {
       var _ = total(List.copyOf(latest.values()));
     }
+    return moreComes;
   }
 
   /** The shards whose summaries differ from a scan's. Those are discarded, and so made again. */

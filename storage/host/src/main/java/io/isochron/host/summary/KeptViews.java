@@ -43,6 +43,9 @@ final class KeptViews {
   private static final Duration SHORTEST_REST = Duration.ofMillis(50);
   private static final Duration LONGEST_REST = Duration.ofMillis(500);
 
+  /** A table that has not changed is looked at this often, for copies that came or went. */
+  private static final Duration QUIET_VISITS = Duration.ofSeconds(2);
+
   private record Key(int table, ByteBuffer definition) {}
 
   /** Its fields are guarded by the enclosing object. */
@@ -53,6 +56,10 @@ final class KeptViews {
     long readAt;
     long readDelta;
     boolean wasDefined;
+
+    // Used only by the follower: the table's last delta if all copies had it, and when that was.
+    long levelAt;
+    long visitedAt;
 
     Use(Key key, String name, KeptView view) {
       this.key = key;
@@ -167,15 +174,23 @@ final class KeptViews {
     if (!isStillWanted(use, state, isAskedFirst && isLastRead) || table == null) {
       return;
     }
+    long now = services.scheduler().nanoTime();
+    if (table.lastDelta() == use.levelAt && now - use.visitedAt < QUIET_VISITS.toNanos()) {
+      return;
+    }
+    use.visitedAt = now;
     List<Integer> placed =
         IntStream.range(0, table.shards().size())
             .filter(shard -> table.shards().get(shard).holders().contains(self))
             .boxed()
             .toList();
     use.view.keepOnly(new HashSet<>(placed));
-    if (isAskedFirst && isDefined(use, state)) {
-      use.view.follow(placed, delta -> suitsFrom(use, delta), () -> requireDefined(use));
-    }
+    boolean moreComes =
+        isAskedFirst
+            && isDefined(use, state)
+            && use.view.follow(
+                table, placed, delta -> suitsFrom(use, delta), () -> requireDefined(use));
+    use.levelAt = moreComes ? 0 : table.lastDelta();
   }
 
   /** A view is first read before its definition commits. */
