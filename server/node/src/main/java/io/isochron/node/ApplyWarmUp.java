@@ -64,7 +64,10 @@ final class ApplyWarmUp {
             .mapToObj(
                 write ->
                     IntStream.range(0, CHUNKS)
-                        .mapToObj(chunk -> chunk(keys(write, chunk, random), write > 0, random))
+                        .mapToObj(
+                            chunk ->
+                                chunk(
+                                    keys(write, chunk, random), deletedShare(write, chunk), random))
                         .toList())
             .toList();
     for (int round = 0; round < rounds; round++) {
@@ -78,6 +81,11 @@ final class ApplyWarmUp {
     }
   }
 
+  /** Sooner or later a merge meets a chunk that has no value for one of its windows. */
+  private static double deletedShare(int write, int chunk) {
+    return write == 0 ? 0 : chunk == 0 ? 1 : 1.0 / 16;
+  }
+
   /** In order at first; later all over the table and past its end, the more the higher. */
   private static long[] keys(int write, int chunk, SplittableRandom random) {
     LongStream places =
@@ -89,7 +97,8 @@ final class ApplyWarmUp {
     return places.map(place -> 64 * place + place * place % 61).sorted().distinct().toArray();
   }
 
-  private static PackedMerge.Input chunk(long[] keys, boolean deletes, SplittableRandom random) {
+  private static PackedMerge.Input chunk(
+      long[] keys, double deletedShare, SplittableRandom random) {
     int[] values =
         IntStream.rangeClosed(1, NUMBERS.size() + TEXTS.size())
             .map(nth -> ColumnIds.of(nth, nth > NUMBERS.size()))
@@ -97,7 +106,7 @@ final class ApplyWarmUp {
     Vector[] columns = Batch.newVectors(values, keys.length);
     LongVector ops = new LongVector(keys.length);
     for (int row = 0; row < keys.length; row++) {
-      boolean deleted = deletes && random.nextInt(16) == 0;
+      boolean deleted = random.nextDouble() < deletedShare;
       ops.append(deleted ? ColumnIds.DELETE : ColumnIds.UPSERT);
       for (int i = 0; i < columns.length; i++) {
         if (deleted || i == columns.length - 1 && random.nextInt(4) == 0) {
