@@ -39,7 +39,6 @@ public final class Cores {
    */
   private static final long LONG_SLICE_NANOS = 20_000_000;
 
-  private static final int MANY_SPARED = 6;
 
   private final BitSet spared = new BitSet();
   private final BitSet all;
@@ -75,11 +74,6 @@ public final class Cores {
     return Linux.IS_RUNNING ? Linux.affinityOf((int) ProcessHandle.current().pid()) : new BitSet();
   }
 
-  /** Whether the spared cores have room for more than the lookups of a whole local cluster. */
-  public boolean sparesMany() {
-    return sparedCount() >= MANY_SPARED;
-  }
-
   public int sparedCount() {
     return spared.cardinality();
   }
@@ -107,8 +101,7 @@ public final class Cores {
 
   /**
    * Moves the threads so far, and with them those that they start, to the cores for a duty. But
-   * compilers are bulk work. So are collectors, unless lookups wait for their pauses, which last as
-   * long as one of their threads waits for a core.
+   * compilers and collectors are bulk work: on the spared cores, they would push readers off those.
    */
   public void placeProcess(Duty duty) {
     if (spared.isEmpty()) {
@@ -117,8 +110,8 @@ public final class Cores {
     Linux.threadNames()
         .forEach(
             (thread, name) -> {
-              if (name.matches("ZWorker.*|ZDriver.*") && answersFirst && sparesMany()) {
-                Linux.setAffinity(thread, spared);
+              if (name.matches("ZWorker.*|ZDriver.*") && answersFirst) {
+                Linux.setAffinity(thread, bulk);
                 Linux.setShare(thread, 0, LONG_SLICE_NANOS);
               } else if (name.matches("RuntimeWorker.*|VM Thread")) {
                 Linux.setAffinity(thread, of(Duty.CONTROL));
