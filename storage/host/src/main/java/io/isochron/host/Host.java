@@ -36,11 +36,11 @@ import io.isochron.host.read.FillServer;
 import io.isochron.host.read.LookupServer;
 import io.isochron.host.read.ScanServer;
 import io.isochron.host.stage.SettleServer;
+import io.isochron.host.stage.SharedKeys;
 import io.isochron.host.stage.SmallStages;
 import io.isochron.host.stage.StageFetcher;
 import io.isochron.host.stage.StageMerge;
 import io.isochron.host.stage.StageServer;
-import io.isochron.host.stage.StageSharing;
 import io.isochron.host.stage.Stages;
 import io.isochron.host.summary.SummaryServer;
 import io.isochron.nodeapi.HealthCalls;
@@ -148,12 +148,12 @@ public final class Host {
       ServerWatch.start(scheduler, served, copies);
       ServerViews.start(context, served, copies);
     }
-    StageSharing sharing = new StageSharing(scheduler, stages, settings.stage());
+    SharedKeys sharedKeys = new SharedKeys(scheduler, stages, settings.stage());
     new StageServer(catalog, scheduler, stages, fetcher, memory.part(settings.scanBytes()))
-        .telling(sharing::onSeal)
+        .telling(sharedKeys::onSeal)
         .serve(network);
     new SmallStages(catalog, scheduler, stages, fetcher, memory).serve(network);
-    new LookupServer(catalog, scheduler, copies, stages, sharing, cold).serve(network);
+    new LookupServer(catalog, scheduler, copies, stages, sharedKeys, cold).serve(network);
     new FillServer(scheduler, copies).serve(network);
     new SettleServer(scheduler, stages, settings.stage()).serve(network);
     new ScanServer(peers, copies, cold, exports, fragments, memory, settings.scanBytes())

@@ -2,6 +2,7 @@ package io.isochron.nodeapi;
 
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Done;
+import io.isochron.core.run.MemoryFile;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.MappedCopy;
@@ -73,8 +74,8 @@ public final class ReadCalls {
 
   public record LayoutOf(CopyId copy, long needed, long[] knownParts) {}
 
-  /** A copy's rows in shared memory, and its node's stages. */
-  public record Shared(MappedCopy.Layout rows, SharedStages.Name stages) {}
+  /** A copy's rows in shared memory, and its node's {@link StageFilters}. */
+  public record Shared(MappedCopy.Layout rows, MemoryFile.Name filters) {}
 
   public record OpenScan(CopyId copy, long needed, Scan scan, Program program) {}
 

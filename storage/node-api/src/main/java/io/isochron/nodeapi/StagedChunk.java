@@ -1,13 +1,8 @@
 package io.isochron.nodeapi;
 
 import io.isochron.catalog.state.Manifest;
-import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.Batch;
-import io.isochron.core.batch.ColumnIds;
-import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.Hash;
 import io.isochron.engine.CopyId;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The unit of staging: some changes to one shard, in key order, with no key twice. Every node that
@@ -30,17 +25,6 @@ public record StagedChunk(
           ? Long.compare(stream, other.stream)
           : Integer.compare(sequence, other.sequence);
     }
-  }
-
-  /**
-   * A key's row once a delta has made a change of one row to it.
-   *
-   * @param made as {@link Table#columnsMadeBy} gives them
-   */
-  public static StoredRow rowAfter(Batch change, long delta, Table.@Nullable Columns made) {
-    return change.longs(ColumnIds.OP).get(0) == ColumnIds.DELETE
-        ? StoredRow.ABSENT
-        : StoredRow.of(delta, made == null ? change : made.conform(change), 0);
   }
 
   /** The same rows, as ones that add nothing to their write's count. */

@@ -149,7 +149,7 @@ class CachedReadsTest {
   }
 
   @Test
-  void largeStagesAreReadInPlaceUntilTheyAreApplied() {
+  void fromACommitToItsApplyOnlyItsOwnKeysAreAskedOfTheNode() {
     Scene.play(
         SimCluster.ENGINES,
         scene -> {
@@ -161,15 +161,15 @@ class CachedReadsTest {
           KEYS.subList(0, 20).forEach(key -> versionOf(scene, key, first));
           scene.clock.sleep(Duration.ofSeconds(1));
           long second = scene.upsert(KEYS.subList(0, 100), 6000);
-          long small = scene.upsert(List.of(KEYS.get(7), KEYS.get(70), KEYS.get(200)), 10);
+          long small = scene.upsert(KEYS.subList(200, 201), 10);
           long last = scene.upsert(KEYS.subList(50, 150), 6000);
           countLookups(scene);
 
           for (int i = 0; i < KEYS.size(); i++) {
             assertThat(versionOf(scene, KEYS.get(i), last))
-                .isEqualTo(i == 7 || i == 200 ? small : i < 50 ? second : i < 150 ? last : first);
+                .isEqualTo(i < 50 ? second : i < 150 ? last : i == 200 ? small : first);
           }
-          assertThat(lookups).hasValue(2);
+          assertThat(lookups).hasValueBetween(151, 165);
         });
   }
 

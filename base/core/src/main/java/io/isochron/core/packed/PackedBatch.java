@@ -74,11 +74,6 @@ public final class PackedBatch {
     return new PackedBatch(in);
   }
 
-  /** The array that it lies in, which for a staged chunk holds nothing else. */
-  public byte[] array() {
-    return bytes;
-  }
-
   public int rows() {
     return rows;
   }

@@ -39,7 +39,6 @@ public final class Cores {
    */
   private static final long LONG_SLICE_NANOS = 20_000_000;
 
-
   private final BitSet spared = new BitSet();
   private final BitSet all;
   private final BitSet bulk;

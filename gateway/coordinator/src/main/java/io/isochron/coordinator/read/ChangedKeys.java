@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Predicate;
 
 /**
  * Tells which keys a shard's changes have left alone, from the rows that small commits carry in the
@@ -42,7 +43,7 @@ final class ChangedKeys {
    *
    * @param staged those whose keys are not recorded, newest first
    */
-  record Span(long after, long through, List<Change> staged) {
+  private record Span(long after, long through, List<Change> staged) {
     static final Span NONE = new Span(0, 0, List.of());
   }
 
@@ -73,24 +74,25 @@ final class ChangedKeys {
 
   /** Whether it is certain that no delta after one, and through another, changed a slot's keys. */
   boolean areUnchanged(Table table, int shard, int slot, long after, long through) {
+    return areUnchanged(table, shard, slot, after, through, _ -> false);
+  }
+
+  /** The same for a caller who may know that a staged change lacks the keys. */
+  boolean areUnchanged(
+      Table table, int shard, int slot, long after, long through, Predicate<Change> lacksThem) {
     long needed = table.shards().get(shard).neededFor(through);
-    if (needed <= after || slot == ANY_KEY) {
-      return needed <= after;
+    if (needed <= after) {
+      return true;
+    }
+    if (slot == ANY_KEY) {
+      return false;
     }
     Span span = recordThrough(table, shard, needed);
-    return (span.staged.isEmpty() || span.staged.getFirst().delta() <= after)
-        && onlyStagesMayChange(slot, after, span);
-  }
-
-  /** The latest changes to a shard, up to a delta at least. */
-  Span through(Table table, int shard, long delta) {
-    return recordThrough(table, shard, table.shards().get(shard).neededFor(delta));
-  }
-
-  /**
-   * Whether, after a delta, it is certain that only a span's staged changes touch a slot's keys.
-   */
-  boolean onlyStagesMayChange(int slot, long after, Span span) {
+    for (Change change : span.staged) {
+      if (change.delta() > after && change.delta() <= needed && !lacksThem.test(change)) {
+        return false;
+      }
+    }
     return span.after <= after && changedAt.get(slot) <= after;
   }
 

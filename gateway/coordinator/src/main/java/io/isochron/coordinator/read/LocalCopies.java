@@ -7,8 +7,8 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.RowCache.Ticket;
-import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.StoredRow;
+import io.isochron.core.bytes.Hash;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryFile;
@@ -18,8 +18,7 @@ import io.isochron.engine.MappedCopy;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.ReadCalls;
 import io.isochron.nodeapi.Route;
-import io.isochron.nodeapi.SharedStages;
-import io.isochron.nodeapi.StagedChunk;
+import io.isochron.nodeapi.StageFilters;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +26,7 @@ import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,7 @@ final class LocalCopies {
   /** ...or, doubling up to this many, as long as there has been none to have. */
   private static final int MOST_MISSES = 2048;
 
-  private record View(MappedCopy copy, SharedStages stages, long delta, Ticket ticket) {}
+  private record View(MappedCopy copy, StageFilters filters, long delta, Ticket ticket) {}
 
   private static final class Local {
     volatile @Nullable View view;
@@ -82,25 +82,18 @@ final class LocalCopies {
     if (view.ticket.endsSoonAfter(now)) {
       missed(table, shard, delta);
     }
-    if (table.shards().get(shard).neededFor(delta) <= view.delta) {
+    if (table.shards().get(shard).lastChange() <= view.delta) {
       return view.copy.find(key);
     }
-
+    Predicate<Change> lacksKey =
+        staged -> {
+          missed(table, shard, delta);
+          return view.filters.lacks(id, staged, Hash.of(key));
+        };
     int slot = ChangedKeys.slotOf(table, key);
-    ChangedKeys.Span span = changes.through(table, shard, delta);
-    for (Change staged : span.staged()) {
-      if (staged.delta() > view.delta && staged.delta() <= delta) {
-        missed(table, shard, delta);
-        SharedStages.Finding finding = view.stages.find(id, staged, key);
-        if (finding instanceof SharedStages.Changed(Batch change)
-            && changes.onlyStagesMayChange(slot, staged.delta(), span)) {
-          return StagedChunk.rowAfter(change, staged.delta(), table.columnsMadeBy(staged.delta()));
-        } else if (finding != SharedStages.NoRow.UNCHANGED) {
-          return null;
-        }
-      }
-    }
-    return changes.onlyStagesMayChange(slot, view.delta, span) ? view.copy.find(key) : null;
+    return changes.areUnchanged(table, shard, slot, view.delta, delta, lacksKey)
+        ? view.copy.find(key)
+        : null;
   }
 
   /** Notes that a lookup would have gained by a newer layout. */
@@ -158,7 +151,7 @@ final class LocalCopies {
   private View view(ReadCalls.Shared shared, @Nullable MappedCopy earlier, Ticket ticket) {
     MappedCopy.Layout layout = shared.rows();
     MappedCopy copy = requireNonNull(engine).map(mapped(layout.memory()), layout, earlier);
-    return new View(copy, new SharedStages(shared.stages(), this::mapped), layout.delta(), ticket);
+    return new View(copy, new StageFilters(mapped(shared.filters())), layout.delta(), ticket);
   }
 
   private MemorySegment mapped(MemoryFile.Name name) {

@@ -8,7 +8,7 @@ import io.isochron.engine.MappedCopy;
 import io.isochron.host.cold.ColdHistory;
 import io.isochron.host.copy.Copies;
 import io.isochron.host.copy.CopyHandle;
-import io.isochron.host.stage.StageSharing;
+import io.isochron.host.stage.SharedKeys;
 import io.isochron.host.stage.Stages;
 import io.isochron.nodeapi.ReadCalls;
 import io.isochron.rpc.Network;
@@ -30,7 +30,7 @@ public final class LookupServer {
   private final Scheduler scheduler;
   private final Copies copies;
   private final ShardViews views;
-  private final StageSharing sharing;
+  private final SharedKeys sharedKeys;
   private final ColdHistory cold;
 
   public LookupServer(
@@ -38,14 +38,14 @@ public final class LookupServer {
       Scheduler scheduler,
       Copies copies,
       Stages stages,
-      StageSharing sharing,
+      SharedKeys sharedKeys,
       ColdHistory cold) {
 
     this.catalog = catalog;
     this.scheduler = scheduler.forRequests();
     this.copies = copies;
     views = new ShardViews(catalog, scheduler, stages);
-    this.sharing = sharing;
+    this.sharedKeys = sharedKeys;
     this.cold = cold;
   }
 
@@ -67,7 +67,7 @@ public final class LookupServer {
       if (layout == null || layout.delta() < request.needed()) {
         throw SqlState.UNAVAILABLE.error("its copy does not have that change in shared memory");
       }
-      return new ReadCalls.Shared(layout, sharing.share(request.copy().table()));
+      return new ReadCalls.Shared(layout, sharedKeys.share(request.copy().table()));
     }
   }
 

@@ -2,11 +2,11 @@ package io.isochron.host.read;
 
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.packed.KeySearch;
 import io.isochron.core.packed.PackedBatch;
-import io.isochron.nodeapi.StagedChunk;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -92,6 +92,8 @@ record ShardView(long engineDelta, List<Layer> layers) {
   }
 
   private static StoredRow stored(Layer layer, Batch change) {
-    return StagedChunk.rowAfter(change, layer.delta, layer.made);
+    return change.longs(ColumnIds.OP).get(0) == ColumnIds.DELETE
+        ? StoredRow.ABSENT
+        : StoredRow.of(layer.delta, layer.made == null ? change : layer.made.conform(change), 0);
   }
 }

@@ -32,7 +32,7 @@ final class Stage {
 
   private final Map<CopyId, ShardStage> shards = new ConcurrentSkipListMap<>();
   private final AtomicBoolean gaveHeadStart = new AtomicBoolean();
-  private final Set<Staged> shared = ConcurrentHashMap.newKeySet();
+  private final Set<Staged> filtered = ConcurrentHashMap.newKeySet();
   private final Signal arrived = new Signal();
   private volatile @Nullable Long lastArrival;
 
@@ -93,8 +93,8 @@ final class Stage {
   }
 
   /** True the first time that a shard is to be sealed with this manifest. */
-  boolean takeSharingTurn(Staged staged) {
-    return shared.add(staged);
+  boolean takeFilterTurn(Staged staged) {
+    return filtered.add(staged);
   }
 
   /** Notes that a gateway is still sending. */
