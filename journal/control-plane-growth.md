@@ -77,3 +77,23 @@ over the network, of deltas drawn from the whole history.
 
 The first 4.9 million of the last row were made by the rules alone, as Raft would have taken twenty minutes on that machine.
 A restart is within a running JVM and from cached files, so a new process takes longer.
+
+## A thousand nodes in the simulation
+
+`LargeCluster` gives each machine a gateway and four engines, beside one member whose work takes no time. Eight clients commit and eight on each gateway read, all without a pause.
+
+| Nodes | 61 | 251 | 1,001 |
+| --- | --: | --: | --: |
+| Probes a second | 23,000 | 25,000 | 25,000 |
+| The same with a quarter of the readers | 14,000 | 23,000 | 24,000 |
+| The supervisor's polls | 240 | 1,000 | 4,000 |
+| Polls for the feed, unpaced | 18,000 | 68,000 | 122,000 |
+| The same, paced as probes are | 17,000 | 16,000 | 15,000 |
+| A commit, unpaced and paced, ms | 2.5, 2.0 | 2.9, 4.4 | 9.1, 15 |
+| A read of the table that is being changed, likewise | 2.5, 2.2 | 3.0, 4.1 | 8.9, 14 |
+
+So the pace costs time wherever the leader could have kept up. We kept it because a real one cannot: with 12 gateways and 1,000 commits a second, it already used 60% of four cores.
+The default cluster has no pace. A tree for gateways would also bound the leader's bytes, at a round trip for each level; it was not built.
+
+The 1,001 nodes at first did not start in 130 s. Each start had every node copy the map of all heaps, which was four fifths of the profile, and each commit had every node look for the least of them.
+`Heaps` now shares the map and keeps its least. They start in 68 s, of which most is one `CREATE TABLE` of 256 shards, replayed a thousand times.

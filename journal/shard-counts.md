@@ -27,7 +27,7 @@ A scan asks all its shards at once, so it takes one of the gateway's turns for e
 | A row by its index, the second time | 6 | 9 | 18 |
 | `ORDER BY` key `LIMIT 2` | 12 | 76 | 583 |
 | Updating a third of the rows | 219 | 508 | 2,408 |
-| `ARCHIVE HISTORY`, whose threads yield to all others | 356 | 1,872 | 86,997 |
+| `ARCHIVE HISTORY`, whose threads yield to all others | 356 | 1,872 | 86,997; later 6,344 for a larger table |
 
 ## What a search for the constant missed
 
