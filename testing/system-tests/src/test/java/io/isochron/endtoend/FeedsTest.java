@@ -146,7 +146,7 @@ class FeedsTest extends OnCluster {
         Run.builder(
                 folder,
                 cluster.folder().toString(),
-                words("follow parcels --streams 2 --name copy --until-delta " + last))
+                words("follow parcels --streams 1 --name copy --until-delta " + last))
             .redirectErrorStream(false)
             .redirectError(folder.resolve("errors").toFile())
             .start();
@@ -155,13 +155,13 @@ class FeedsTest extends OnCluster {
     for (int i = 0; i < 1000; i++) {
       copy.apply(lines.next());
     }
-    cluster.kill("gateway-2");
+    cluster.kill("gateway-1");
     lines.forEachRemaining(copy::apply);
     cluster.up();
     assertThat(rest.waitFor()).as(Files.readString(folder.resolve("errors"))).isZero();
-    assertThat(copy.rows()).isEqualTo(rows(first.connection(), "parcels", "id note weight zone"));
+    assertThat(copy.rows()).isEqualTo(rows(second.connection(), "parcels", "id note weight zone"));
 
-    first.run("CREATE TABLE other (id INT PRIMARY KEY)");
+    second.run("CREATE TABLE other (id INT PRIMARY KEY)");
     assertThat(run("follow other --name copy").failed()).contains("follows other tables");
   }
 

@@ -118,7 +118,7 @@ public final class KafkaOutlet implements Outlet {
       return Math.max(
           consumer.delta(), Long.parseLong(stored.metadata().substring(prefix.length())));
     }
-    if (consumer.hasAdvanced() && !startIsNamed) {
+    if (consumer.mayHaveSent() && !startIsNamed) {
       throw SqlState.UNAVAILABLE.error(
           "consumer \"%s\" has reached delta %d, but %s has no note of how far it got there; give --after-delta with that delta, or with that of the topic's last \"end\" event if it is later"
               .formatted(consumer.name(), consumer.delta(), topic));

@@ -17,13 +17,14 @@ import java.util.stream.Collectors;
  *
  * @param identity tells it from any other that has had its name
  * @param delta after which to go on, as far as the catalog and the user's options say
+ * @param mayHaveSent whether it has moved, or is so old that Kafka may have forgotten a first move
  */
-public record Registration(String name, String identity, long delta, boolean hasAdvanced) {
+public record Registration(String name, String identity, long delta, boolean mayHaveSent) {
   /** Creates the consumer, or checks that the one of its name follows the same tables. */
   static Registration of(Follow follow, GatewayLink link) throws SQLException {
     String name = Sql.identifier(follow.consumer());
     String find =
-        "SELECT created_at, delta, advanced_at > created_at, table_origins, tables FROM sys.consumers WHERE name = "
+        "SELECT created_at, delta, advanced_at > created_at OR created_at < now() - INTERVAL '1 day', table_origins, tables FROM sys.consumers WHERE name = "
             + Sql.literal(follow.consumer());
     List<String> tables = follow.tables().stream().map(it -> Sql.table(Sql.tableName(it))).toList();
     String maxLag =
