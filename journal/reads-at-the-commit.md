@@ -34,7 +34,7 @@ With a quarter of the time stolen it showed nothing either. It took 256 MB on ea
 
 ## Before the commit
 
-Now three slow reads in four came while rows were being sent, many in bursts of 100 to 150 ms. Those were the gateways' collections. [We had put](tracing-slow-reads.md) their threads on the spared cores to
+Now three slow reads in four came while rows were being sent, many during the gateways' collections, which last 100 to 150 ms. [We had put](tracing-slow-reads.md) their threads on the spared cores to
 shorten the pauses, where two gateways' fill all eight. We infer that Linux then wakes readers and their clients on the other cores, behind bulk work. Two calm runs:
 
 | The first responders' collectors | Windows | Slow reads for each 1% of a window spent collecting | p99, ms |
@@ -43,10 +43,10 @@ shorten the pauses, where two gateways' fill all eight. We infer that Linux then
 | There, in the idle class | 4 | 6.4 | 1.7 to 2.1 |
 | On the other cores (**taken**) | 4 | 2.3 | 1.5, 1.6, 1.7, 2.0 |
 
-On a busy host, holding the loops to the spared cores gained nothing, and neither did a slice of 10 ms for compilers, carriers and the loader. Holding pgbench itself there gave the best window of two runs in three, 1.2 ms in one.
+On a busy host, holding the loops to the spared cores gained nothing, and neither did a slice of 10 ms for compilers, carriers and the loader. Holding pgbench itself there gave the best window of all, 1.2 ms, but no steady gain.
 A server cannot do that for its clients.
 
-Beside 300 one-row commits a second to another table, four windows had a p99 of 2.9 to 3.8 ms, where it had been 23 to 87. Those deltas took 1.8 to 2.2 s in place of 1.5, with the small commits' code still cold.
+Beside 300 one-row commits a second to another table, four windows had a p99 of 2.9 to 3.8 ms, where it had been 23 to 87 on a busier host. Those deltas took 1.8 to 2.2 s in place of 1.5, with the small commits' code still cold.
 
 ## Without shared memory
 
