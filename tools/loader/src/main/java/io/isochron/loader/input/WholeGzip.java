@@ -20,17 +20,18 @@ final class WholeGzip extends GZIPInputStream {
 
   @Override
   protected void fill() throws IOException {
-    try {
-      super.fill();
-    } catch (EOFException e) {
-      throw new IOException("it ends in the middle of its gzip data; it was cut short", e);
-    }
+    super.fill();
     filledTo = file.position();
   }
 
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
-    int count = super.read(into, offset, length);
+    int count;
+    try {
+      count = super.read(into, offset, length);
+    } catch (EOFException e) {
+      throw new IOException("it ends in the middle of its gzip data; it was cut short", e);
+    }
     long stray = count < 0 ? file.size() - (filledTo - inf.getRemaining() + TRAILER_BYTES) : 0;
     if (stray != 0) {
       throw new IOException(

@@ -109,7 +109,7 @@ class ParallelGzipTest {
       byte[] damaged = stored.clone();
       damaged[at] ^= (byte) (1 << random.nextInt(8));
       assertThatThrownBy(() -> read(damaged)).isInstanceOf(IOException.class);
-      assertThatThrownBy(() -> read(Arrays.copyOf(stored, at))).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> read(Arrays.copyOf(stored, at))).hasMessageContaining("cut short");
     }
     assertThatThrownBy(() -> read(joined(stored, new byte[] {1, 2, 3})))
         .hasMessageContaining("last 3 bytes");
