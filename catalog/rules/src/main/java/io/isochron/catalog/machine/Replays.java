@@ -281,18 +281,34 @@ final class Replays {
     }
   }
 
-  /** A floor stops at the tag of a backup of this cluster, and rises with a later checkpoint. */
+  /**
+   * A floor stops at the tag or the consumer of a backup of this cluster, and rises with a later
+   * checkpoint.
+   */
   private static void raiseFloor(Draft draft, int id, long floor) {
     Table table = draft.tables.get(id);
     if (table != null) {
       Age policy = table.history().retainFor();
       long highest =
           policy != null
-              ? TaggedDeltas.highestFloor(draft.before, table)
+              ? Math.min(
+                  TaggedDeltas.highestFloor(draft.before, table), heldFrom(draft, table, floor))
               : draft.before.oldestTag(id).map(Tag::delta).orElse(floor);
       if (Math.min(floor, highest) > table.floor()) {
         Retention.raiseFloor(draft, new Command.RaiseFloor(id, Math.min(floor, highest), policy));
       }
     }
+  }
+
+  /**
+   * The oldest delta that this cluster's own consumers need of a table, unless they are overdue.
+   */
+  private static long heldFrom(Draft draft, Table table, long floor) {
+    return draft.before.consumers().values().stream()
+        .filter(it -> it.isOfCluster() && it.needsBefore(draft.before, table, floor))
+        .filter(it -> it.advancedAt().isAfter(it.maxLag().before(draft.stamp).orElse(Instant.MIN)))
+        .mapToLong(NamedConsumer::oldestNeeded)
+        .min()
+        .orElse(floor);
   }
 }

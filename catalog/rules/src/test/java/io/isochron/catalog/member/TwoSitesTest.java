@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.SiteCommand;
 import io.isochron.catalog.SiteCommand.Promote;
 import io.isochron.catalog.machine.Entry;
@@ -14,10 +15,12 @@ import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.machine.RestoredState;
 import io.isochron.catalog.machine.Sites;
+import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.Table;
@@ -33,6 +36,7 @@ import io.isochron.core.schema.Schema;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimProcess;
 import io.isochron.testkit.sim.SimWorld;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -331,6 +335,21 @@ class TwoSitesTest {
     standby.catchUp(primary);
     assertThat(standby.submit(new Promote(Promote.Kind.FAILOVER, FAR + 7)).delta())
         .isGreaterThan(FAR + (1L << 40));
+  }
+
+  @Test
+  void aBackupOfAStandbyHoldsItsFloorBackUpToABound() {
+    Age policy = new Age(0, null);
+    primary.define(new Command.SetPolicies(1, null, policy)).accepted();
+    ConsumerChange create = ConsumerChange.Create.ofCluster(1, NamedConsumer.USUAL_MAX_LAG);
+    standby.attempt(new Command.ChangeConsumer("backup", User.ADMIN, create)).accepted();
+    long last = primary.write(1, 0).accepted().delta();
+    primary.attempt(new Command.RaiseFloor(1, last, policy)).accepted();
+    standby.catchUp(primary);
+    assertThat(standby.state().tables().get(1).floor()).isEqualTo(1);
+    standby.clock = standby.clock.plus(Duration.ofDays(8));
+    standby.catchUp(primary);
+    assertThat(standby.state().tables().get(1).floor()).isEqualTo(last);
   }
 
   @Test
