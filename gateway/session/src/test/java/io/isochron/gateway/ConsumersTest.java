@@ -79,6 +79,12 @@ class ConsumersTest extends GatewayTest {
   }
 
   @Test
+  void aTemporaryTableHasNoConsumer() throws SQLException {
+    one.run("CREATE TEMP TABLE #_brief (id INT)");
+    one.refuses(SqlState.NOT_SUPPORTED, "CREATE CONSUMER # FOR TABLE #_brief");
+  }
+
+  @Test
   void aWaitForTheNextDeltaEndsWithACommitOnAnotherGateway() throws Exception {
     two.run("SET max_wait = '10min'");
     String latest = two.run("SELECT await_delta_after(0)");

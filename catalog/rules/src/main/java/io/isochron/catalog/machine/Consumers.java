@@ -9,6 +9,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.NamedConsumer;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
@@ -62,6 +63,9 @@ final class Consumers {
       rights.requireSuperuser("follow the whole cluster");
     }
     ids.forEach(id -> rights.require(Right.SELECT, draft.table(id)));
+    if (ids.stream().anyMatch(id -> Namespace.isTemporary(draft.table(id).name()))) {
+      throw SqlState.NOT_SUPPORTED.error("a temporary table cannot be followed");
+    }
     if (draft.consumers.containsKey(name)) {
       throw SqlState.DUPLICATE_OBJECT.error("consumer \"%s\" already exists".formatted(name));
     }
