@@ -148,4 +148,13 @@ class SchemaChangesTest extends GatewayTest {
   static String asOf(long delta) {
     return " FOR SYSTEM_TIME AS OF DELTA " + delta + " ";
   }
+
+  @Test
+  void aTransactionChangesTheRowsOfATableThatItHasRenamed() throws SQLException {
+    one.run("ALTER TABLE # ADD UNIQUE (name)");
+    one.run("BEGIN; ALTER TABLE # RENAME TO #_new; CREATE TABLE # (id INT PRIMARY KEY)");
+    one.run("UPDATE #_new SET n = n + 1, name = 'c' WHERE id = 1; DELETE FROM #_new WHERE n = 20");
+    one.run("COMMIT");
+    assertThat(two.run("TABLE #_new")).isEqualTo("1,c,11");
+  }
 }

@@ -46,8 +46,7 @@ public record CatalogView(CatalogState committed, CatalogState state) {
   }
 
   /**
-   * A table of {@link #state}, for reading a committed delta's rows under the transaction's
-   * columns. A new table has no copies until it commits, and so no rows.
+   * A table of {@link #state}, for reading a committed delta's rows under the transaction's name and columns. A new table has no copies until it commits, and so no rows.
    */
   public Table readableAt(Table table, long delta) {
     Table stored = stored(table);
@@ -56,6 +55,9 @@ public record CatalogView(CatalogState committed, CatalogState state) {
     }
     Table.Columns columns =
         new Table.Columns(delta, table.schema(), table.schemas().getLast().backfills());
+    if (stored != null && !stored.name().equals(table.name())) {
+      stored = stored.renamedBy(delta, table.name());
+    }
     return stored != null
         ? stored.withColumns(columns)
         : table
