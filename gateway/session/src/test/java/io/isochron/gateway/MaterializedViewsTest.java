@@ -170,6 +170,7 @@ class MaterializedViewsTest extends WithUsers {
     ann.refuses(NOT_PERMITTED, "CREATE MATERIALIZED VIEW #_v AS " + TOTALS);
     create();
     ann.refuses(NOT_PERMITTED, "TABLE #_v");
+    assertThat(ann.refuses(NOT_PERMITTED, "CHECK TABLE #_v").getMessage()).contains("for view");
     one.run("GRANT SELECT ON #_v TO #_ann");
     assertThat(ann.run("TABLE #_v")).isEqualTo("a,1,10;b,1,20");
     assertThat(ann.run("SELECT s FROM #_v FOR SYSTEM_TIME AS OF DELTA " + loaded))

@@ -1,6 +1,8 @@
 package io.isochron.gateway.read;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.coordinator.read.ReadOptions;
@@ -302,6 +304,9 @@ public final class Queries {
   /** The table of a materialized view; any other name as it is. */
   private String tableUnder(String name) {
     View view = snapshot.state().views().get(name);
+    if (view != null && view.materialized()) {
+      snapshot.rights().require(Right.SELECT, Securable.view(view.id()));
+    }
     return snapshot.state().tables().values().stream()
         .filter(it -> view != null && view.summarizes(it.id()))
         .map(Table::name)

@@ -46,7 +46,8 @@ public record CatalogView(CatalogState committed, CatalogState state) {
   }
 
   /**
-   * A table of {@link #state}, for reading a committed delta's rows under the transaction's name and columns. A new table has no copies until it commits, and so no rows.
+   * A table of {@link #state}, for reading a committed delta's rows under the transaction's name
+   * and columns. A new table has no copies until it commits, and so no rows.
    */
   public Table readableAt(Table table, long delta) {
     Table stored = stored(table);
