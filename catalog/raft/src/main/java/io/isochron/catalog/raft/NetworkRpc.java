@@ -121,7 +121,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   private final ElectionTimeouts pace;
   private final PatientVotes votes;
   private final Beacon beacon;
-  private final Mandate mandate;
+  private final VoteCount voteCount;
   private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
   private final List<Ballot> ballots = new CopyOnWriteArrayList<>();
@@ -141,7 +141,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
       ElectionTimeouts pace,
       PatientVotes votes,
       Beacon beacon,
-      Mandate mandate,
+      VoteCount voteCount,
       BooleanSupplier isStopped) {
     this.network = network;
     this.scheduler = scheduler;
@@ -150,7 +150,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
     this.pace = pace;
     this.votes = votes;
     this.beacon = beacon;
-    this.mandate = mandate;
+    this.voteCount = voteCount;
     appends = new Appends(machine);
     inbox = new Inbox(isStopped);
   }
@@ -186,7 +186,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    mandate.require(leader, division.getInfo().getCurrentTerm(), Voters.of(division.getRaftConf()));
+    voteCount.require(leader, division.getInfo().getCurrentTerm(), Voters.of(division.getRaftConf()));
     followers.put(follower.getId().toString(), follower);
     return new Appender(this, machine, division, leader, follower);
   }
@@ -333,7 +333,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
     try {
       RequestVoteReplyProto answer = await(VOTE, ballot.reply());
       if (!request.getPreVote() && answer.getServerReply().getSuccess()) {
-        mandate.granted(
+        voteCount.granted(
             ballot.term(), RaftPeerId.valueOf(request.getServerRequest().getReplyId()).toString());
       }
       return answer;

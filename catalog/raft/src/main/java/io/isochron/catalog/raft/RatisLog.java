@@ -137,7 +137,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
             pace,
             votes,
             beacon,
-            new Mandate(settings.name(), this::fail),
+            new VoteCount(settings.name(), this::fail),
             stopped::get);
     try {
       server =

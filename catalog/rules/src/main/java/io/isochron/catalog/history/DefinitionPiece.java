@@ -27,7 +27,7 @@ public record DefinitionPiece(long event, Instant happenedAt, byte[] bytes) {
   }
 
   /** The pieces of an event put together; empty if it has none. */
-  static byte[] join(Annals<DefinitionPiece> all, long event) {
+  static byte[] join(SegmentedLog<DefinitionPiece> all, long event) {
     long low = 0;
     for (long high = all.size(); low < high; ) {
       long middle = (low + high) >>> 1;

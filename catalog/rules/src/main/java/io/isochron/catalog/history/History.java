@@ -56,11 +56,11 @@ public final class History implements Labels {
 
   /** The labels are those of the recent deltas. The index has the others. */
   private record View(
-      Annals<DeltaRecord> deltas,
+      SegmentedLog<DeltaRecord> deltas,
       LabelIndex index,
       PSortedMap<String, DeltaRecord> labels,
-      Annals<EventRecord> events,
-      Annals<DefinitionPiece> definitions) {
+      SegmentedLog<EventRecord> events,
+      SegmentedLog<DefinitionPiece> definitions) {
     View plus(DeltaRecord delta) {
       String label = delta.label();
       return new View(
@@ -81,11 +81,11 @@ public final class History implements Labels {
     this.disk = disk;
     view =
         new View(
-            Annals.empty(disk, Series.DELTAS, segmentDeltas),
+            SegmentedLog.empty(disk, Series.DELTAS, segmentDeltas),
             new LabelIndex(disk),
             TreePMap.empty(),
-            Annals.empty(disk, Series.EVENTS, Math.ceilDiv(segmentDeltas, DELTAS_AN_EVENT)),
-            Annals.empty(disk, Series.DEFINITIONS, Math.ceilDiv(segmentDeltas, DELTAS_AN_EVENT)));
+            SegmentedLog.empty(disk, Series.EVENTS, Math.ceilDiv(segmentDeltas, DELTAS_AN_EVENT)),
+            SegmentedLog.empty(disk, Series.DEFINITIONS, Math.ceilDiv(segmentDeltas, DELTAS_AN_EVENT)));
   }
 
   /** Says which numbers no delta has. It must precede the deltas that follow a gap. */
@@ -104,7 +104,7 @@ public final class History implements Labels {
 
   /** Keeps what the entry that made an event, as its first, did to the definitions. */
   public synchronized void addDefinitions(EventRecord first, byte[] redefinition) {
-    Annals<DefinitionPiece> all = view.definitions;
+    SegmentedLog<DefinitionPiece> all = view.definitions;
     for (DefinitionPiece piece : DefinitionPiece.cut(first, redefinition)) {
       all = all.plus(piece);
     }
@@ -136,13 +136,13 @@ public final class History implements Labels {
   /** Moves every full run of recent records to a durable file, and describes the result. */
   public Image spill() {
     View before = view;
-    Annals<DeltaRecord> deltas =
+    SegmentedLog<DeltaRecord> deltas =
         before.deltas.spilled((full, number) -> before.index.add(LabelRun.of(disk, number, full)));
-    Annals<EventRecord> events = before.events.spilled((_, _) -> {});
-    Annals<DefinitionPiece> definitions = before.definitions.spilled((_, _) -> {});
+    SegmentedLog<EventRecord> events = before.events.spilled((_, _) -> {});
+    SegmentedLog<DefinitionPiece> definitions = before.definitions.spilled((_, _) -> {});
     boolean labelsMoved = deltas.files().size() > before.deltas.files().size();
     synchronized (this) {
-      Annals<DeltaRecord> now = view.deltas.withFilesOf(deltas);
+      SegmentedLog<DeltaRecord> now = view.deltas.withFilesOf(deltas);
       view =
           new View(
               now,
@@ -154,7 +154,7 @@ public final class History implements Labels {
     return image();
   }
 
-  private static PSortedMap<String, DeltaRecord> labels(Annals<DeltaRecord> deltas) {
+  private static PSortedMap<String, DeltaRecord> labels(SegmentedLog<DeltaRecord> deltas) {
     PSortedMap<String, DeltaRecord> labels = TreePMap.empty();
     for (DeltaRecord delta : deltas.recent()) {
       labels = delta.label() == null ? labels : labels.plus(delta.label(), delta);
@@ -164,7 +164,7 @@ public final class History implements Labels {
 
   /** Becomes what a snapshot describes, verifying each file and fetching those that fail. */
   public void restore(Image image, Source source) {
-    Annals<DeltaRecord> deltas = view.deltas.restored(image.segments(), image.recent(), source);
+    SegmentedLog<DeltaRecord> deltas = view.deltas.restored(image.segments(), image.recent(), source);
     view =
         new View(
             deltas,
@@ -189,7 +189,7 @@ public final class History implements Labels {
   /** One message of what a file holds from a record on, or will hold after the next spill. */
   public byte[] contents(File file, int from) {
     View now = view;
-    return Stream.<Annals<?>>of(now.events, now.definitions)
+    return Stream.<SegmentedLog<?>>of(now.events, now.definitions)
         .filter(it -> it.series().name().equals(file.series()))
         .findAny()
         .orElse(now.deltas)

@@ -58,7 +58,7 @@ final class Move {
   private final Pace pace;
   private final long epoch;
   private final int moveId;
-  private final Headway headway;
+  private final MoveProgress progress;
   private final CompletableFuture<Done> failed = new CompletableFuture<>();
 
   private volatile boolean unwitnessed;
@@ -75,7 +75,7 @@ final class Move {
     thinning = table.history().thinningOf(step.after(), step.through());
     moveId = peers.scheduler().random().nextInt();
 
-    headway = new Headway(peers.scheduler(), "moving " + step.describe(table), pace.warnings());
+    progress = new MoveProgress(peers.scheduler(), "moving " + step.describe(table), pace.warnings());
   }
 
   private List<Integer> shards() {
@@ -153,7 +153,7 @@ final class Move {
       if (pace.cancelled().getAsBoolean()) {
         failed.completeExceptionally(cancellation());
       }
-      headway.reportIfDue("%d of %d %s".formatted(done.size(), items.size(), outcome));
+      progress.reportIfDue("%d of %d %s".formatted(done.size(), items.size(), outcome));
     }
     if (done.size() < items.size()) {
       Futures.join(failed);
@@ -177,7 +177,7 @@ final class Move {
 
   private List<Piece> cut(int shard) {
     Program program = new Program.Cut(pace.pieceRows(), thinning);
-    Errand.Answer answer = ask("cut", new Piece(shard, 0, KeyRange.ALL), () -> program);
+    MoveTask.Answer answer = ask("cut", new Piece(shard, 0, KeyRange.ALL), () -> program);
     List<Piece> pieces = new ArrayList<>();
     byte[] from = Bytes.EMPTY;
     for (byte[] to : CUTS.decode(answer.page()).keys()) {
@@ -195,7 +195,7 @@ final class Move {
 
   private List<ColdFile> export(Piece piece) {
     AtomicInteger attempts = new AtomicInteger();
-    Errand.Answer written = ask("export", piece, () -> exporting(attempts.getAndIncrement()));
+    MoveTask.Answer written = ask("export", piece, () -> exporting(attempts.getAndIncrement()));
     Program.Files files = FILES.decode(written.page());
     Node writer = written.node();
     Route witnesses = route(piece, witnesses(piece, writer));
@@ -257,20 +257,20 @@ final class Move {
   }
 
   /** Runs a program on one copy that has applied the range, sparing those that answer lookups. */
-  private Errand.Answer ask(String verb, Piece piece, Supplier<Program> program) {
+  private MoveTask.Answer ask(String verb, Piece piece, Supplier<Program> program) {
     Route route = route(piece, _ -> true);
     return ask(verb, piece, route, () -> route.candidates(peers), _ -> program.get());
   }
 
-  private Errand.Answer ask(
+  private MoveTask.Answer ask(
       String verb,
       Piece piece,
       Route route,
       Supplier<List<Node>> candidates,
       Function<Node, Program> programs) {
     String lookupEngine = Reads.engineForLookup(table, new ReadOptions(null, Duration.ZERO));
-    return new Errand(
-            peers, headway, route, candidates, lookupEngine, verb + " shard " + piece.shard)
+    return new MoveTask(
+            peers, progress, route, candidates, lookupEngine, verb + " shard " + piece.shard)
         .run(
             node -> {
               Program program = programs.apply(node);

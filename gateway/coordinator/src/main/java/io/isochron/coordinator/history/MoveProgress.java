@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 /**
  * How one move is getting on: what its nodes are doing, and whether to keep waiting. Thread-safe.
  */
-final class Headway {
-  private static final Logger LOG = LoggerFactory.getLogger(Headway.class);
+final class MoveProgress {
+  private static final Logger LOG = LoggerFactory.getLogger(MoveProgress.class);
   private static final Duration REPORTS = Duration.ofSeconds(10);
 
   /** A task may be stuck once it has taken this long, and this many times as long as any other. */
@@ -46,7 +46,7 @@ final class Headway {
   private int refused;
   private @Nullable String lastRefusal;
 
-  Headway(Scheduler clock, String move, Consumer<String> warnings) {
+  MoveProgress(Scheduler clock, String move, Consumer<String> warnings) {
     this.clock = clock;
     this.move = move;
     this.warnings = warnings;

@@ -19,28 +19,28 @@ import org.slf4j.LoggerFactory;
  * @param perFile how many records each file holds
  * @param recent the records after the last file
  */
-record Annals<T>(
+record SegmentedLog<T>(
     Disk disk,
     Segment.Series<T> series,
     int perFile,
     PVector<Segment<T>> files,
     PVector<T> recent) {
-  private static final Logger LOG = LoggerFactory.getLogger(Annals.class);
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentedLog.class);
 
-  static <T> Annals<T> empty(Disk disk, Segment.Series<T> series, int perFile) {
-    return new Annals<>(disk, series, perFile, TreePVector.empty(), TreePVector.empty());
+  static <T> SegmentedLog<T> empty(Disk disk, Segment.Series<T> series, int perFile) {
+    return new SegmentedLog<>(disk, series, perFile, TreePVector.empty(), TreePVector.empty());
   }
 
   long size() {
     return (long) files.size() * perFile + recent.size();
   }
 
-  Annals<T> plus(T record) {
-    return new Annals<>(disk, series, perFile, files, recent.plus(record));
+  SegmentedLog<T> plus(T record) {
+    return new SegmentedLog<>(disk, series, perFile, files, recent.plus(record));
   }
 
   /** Writes a durable file for every full run of recent records, and shows each to an observer. */
-  Annals<T> spilled(ObjIntConsumer<List<T>> written) {
+  SegmentedLog<T> spilled(ObjIntConsumer<List<T>> written) {
     List<T> rest = new ArrayList<>(recent);
     PVector<Segment<T>> all = files;
     for (; rest.size() >= perFile; rest = rest.subList(perFile, rest.size())) {
@@ -48,17 +48,17 @@ record Annals<T>(
       all = all.plus(Segment.write(disk, series, all.size(), full));
       written.accept(full, all.size() - 1);
     }
-    return new Annals<>(disk, series, perFile, all, TreePVector.from(rest));
+    return new SegmentedLog<>(disk, series, perFile, all, TreePVector.from(rest));
   }
 
   /** These records, with the files that an earlier version of them has gained since. */
-  Annals<T> withFilesOf(Annals<T> spilled) {
+  SegmentedLog<T> withFilesOf(SegmentedLog<T> spilled) {
     int moved = (spilled.files.size() - files.size()) * perFile;
-    return new Annals<>(disk, series, perFile, spilled.files, recent.subList(moved, recent.size()));
+    return new SegmentedLog<>(disk, series, perFile, spilled.files, recent.subList(moved, recent.size()));
   }
 
   /** What a snapshot describes. Each file is verified, and fetched if it fails. */
-  Annals<T> restored(int fileCount, List<T> after, History.Source source) {
+  SegmentedLog<T> restored(int fileCount, List<T> after, History.Source source) {
     PVector<Segment<T>> all = TreePVector.empty();
     for (int number = 0; number < fileCount; number++) {
       try {
@@ -75,7 +75,7 @@ record Annals<T>(
         all = all.plus(Segment.write(disk, series, number, records));
       }
     }
-    return new Annals<>(disk, series, perFile, all, TreePVector.from(after));
+    return new SegmentedLog<>(disk, series, perFile, all, TreePVector.from(after));
   }
 
   /**

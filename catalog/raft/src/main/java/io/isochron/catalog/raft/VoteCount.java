@@ -14,7 +14,7 @@ import org.apache.ratis.server.leader.LeaderState;
  * count makes the member lead in whatever term it is next a candidate in, which may be another
  * leader's. Thread-safe.
  */
-final class Mandate {
+final class VoteCount {
   private final String self;
   private final Consumer<Throwable> failed;
 
@@ -26,7 +26,7 @@ final class Mandate {
   /** Each is judged once, as it begins, since the term and the voters may change under it. */
   private final Set<LeaderState> approved = Collections.newSetFromMap(new WeakHashMap<>());
 
-  Mandate(String self, Consumer<Throwable> failed) {
+  VoteCount(String self, Consumer<Throwable> failed) {
     this.self = self;
     this.failed = failed;
   }

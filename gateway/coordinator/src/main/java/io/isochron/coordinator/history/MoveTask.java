@@ -20,14 +20,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gets one part of a move done, by whichever copy of its shard can. It is run once. */
-final class Errand {
+final class MoveTask {
   private static final Duration LONGEST_SILENCE = Duration.ofSeconds(20);
 
   /** The one page that a move's program gives, and the node that ran it. */
   record Answer(Node node, byte[] page) {}
 
   private final Peers peers;
-  private final Headway headway;
+  private final MoveProgress progress;
   private final Route route;
   private final Supplier<List<Node>> candidates;
   private final String sparedEngine;
@@ -42,15 +42,15 @@ final class Errand {
   private long leniency = 1;
 
   /** It asks a node of {@code sparedEngine} only if the others refuse. */
-  Errand(
+  MoveTask(
       Peers peers,
-      Headway headway,
+      MoveProgress progress,
       Route route,
       Supplier<List<Node>> candidates,
       String sparedEngine,
       String what) {
     this.peers = peers;
-    this.headway = headway;
+    this.progress = progress;
     this.route = route;
     this.candidates = candidates;
     this.sparedEngine = sparedEngine;
@@ -64,7 +64,7 @@ final class Errand {
     Answer answer = askEach(request, refusals);
     for (long refusedSince = peers.scheduler().nanoTime(); answer == null; ) {
       Duration atLeast = refusals.areFinal(candidates.get()) ? Duration.ZERO : route.maxWait();
-      if (!headway.isWorthWaiting(refusedSince, atLeast)) {
+      if (!progress.isWorthWaiting(refusedSince, atLeast)) {
         throw refusals.error(route.copy());
       }
       if (peers.scheduler().awaitDone(moveFailed, pauses.next())) {
@@ -79,19 +79,19 @@ final class Errand {
     for (List<Node> untried = candidates.get(); !untried.isEmpty(); ) {
       ReadCalls.OpenScan scan;
       Node node;
-      Headway.Task task;
-      synchronized (headway) {
+      MoveProgress.Task task;
+      synchronized (progress) {
         node = leastBusy(untried);
         scan = request.apply(node);
-        task = headway.begin(node.name(), what);
+        task = progress.begin(node.name(), what);
       }
       untried.remove(node);
       try {
         byte[] page = ask(node, scan, task);
-        headway.succeeded(task);
+        progress.succeeded(task);
         return new Answer(node, page);
       } catch (IsochronException e) {
-        headway.failed(task, e.getMessage());
+        progress.failed(task, e.getMessage());
         // After 72000 the next try starts from the new floor.
         if (!Refusals.isRefusal(e) && e.state() != SqlState.HISTORY_GONE) {
           throw e;
@@ -109,17 +109,17 @@ final class Errand {
         nodes,
         Comparator.comparing((Node it) -> !peers.seemsUp(it))
             .thenComparing(it -> it.role().equals(sparedEngine))
-            .thenComparingLong(it -> headway.tasksOn(it.name()))
-            .thenComparingInt(it -> headway.tasksBegunOn(it.name())));
+            .thenComparingLong(it -> progress.tasksOn(it.name()))
+            .thenComparingInt(it -> progress.tasksBegunOn(it.name())));
   }
 
-  private byte[] ask(Node node, ReadCalls.OpenScan request, Headway.Task task) {
+  private byte[] ask(Node node, ReadCalls.OpenScan request, MoveProgress.Task task) {
     ReadCalls.Pages reply = Futures.join(peers.call(node, ReadCalls.OPEN_SCAN, request, silence));
     ReadCalls.NextPage poll = new ReadCalls.NextPage(reply.cursor(), 0);
     try {
       while (reply.pages().isEmpty()) {
-        Duration spent = headway.age(task);
-        if (spent.compareTo(headway.overdueAfter().multipliedBy(leniency)) > 0) {
+        Duration spent = progress.age(task);
+        if (spent.compareTo(progress.overdueAfter().multipliedBy(leniency)) > 0) {
           leniency *= 2;
           peers.suspect(node);
           throw SqlState.UNAVAILABLE.error("it had not finished in " + spent.toSeconds() + " s");
