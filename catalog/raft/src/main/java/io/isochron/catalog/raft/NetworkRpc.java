@@ -186,7 +186,8 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    voteCount.require(leader, division.getInfo().getCurrentTerm(), Voters.of(division.getRaftConf()));
+    voteCount.require(
+        leader, division.getInfo().getCurrentTerm(), Voters.of(division.getRaftConf()));
     followers.put(follower.getId().toString(), follower);
     return new Appender(this, machine, division, leader, follower);
   }

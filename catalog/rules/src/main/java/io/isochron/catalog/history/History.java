@@ -85,7 +85,8 @@ public final class History implements Labels {
             new LabelIndex(disk),
             TreePMap.empty(),
             SegmentedLog.empty(disk, Series.EVENTS, Math.ceilDiv(segmentDeltas, DELTAS_AN_EVENT)),
-            SegmentedLog.empty(disk, Series.DEFINITIONS, Math.ceilDiv(segmentDeltas, DELTAS_AN_EVENT)));
+            SegmentedLog.empty(
+                disk, Series.DEFINITIONS, Math.ceilDiv(segmentDeltas, DELTAS_AN_EVENT)));
   }
 
   /** Says which numbers no delta has. It must precede the deltas that follow a gap. */
@@ -164,7 +165,8 @@ public final class History implements Labels {
 
   /** Becomes what a snapshot describes, verifying each file and fetching those that fail. */
   public void restore(Image image, Source source) {
-    SegmentedLog<DeltaRecord> deltas = view.deltas.restored(image.segments(), image.recent(), source);
+    SegmentedLog<DeltaRecord> deltas =
+        view.deltas.restored(image.segments(), image.recent(), source);
     view =
         new View(
             deltas,

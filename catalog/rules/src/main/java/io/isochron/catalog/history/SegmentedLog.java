@@ -54,7 +54,8 @@ record SegmentedLog<T>(
   /** These records, with the files that an earlier version of them has gained since. */
   SegmentedLog<T> withFilesOf(SegmentedLog<T> spilled) {
     int moved = (spilled.files.size() - files.size()) * perFile;
-    return new SegmentedLog<>(disk, series, perFile, spilled.files, recent.subList(moved, recent.size()));
+    return new SegmentedLog<>(
+        disk, series, perFile, spilled.files, recent.subList(moved, recent.size()));
   }
 
   /** What a snapshot describes. Each file is verified, and fetched if it fails. */

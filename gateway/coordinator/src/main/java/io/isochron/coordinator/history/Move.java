@@ -75,7 +75,8 @@ final class Move {
     thinning = table.history().thinningOf(step.after(), step.through());
     moveId = peers.scheduler().random().nextInt();
 
-    progress = new MoveProgress(peers.scheduler(), "moving " + step.describe(table), pace.warnings());
+    progress =
+        new MoveProgress(peers.scheduler(), "moving " + step.describe(table), pace.warnings());
   }
 
   private List<Integer> shards() {

@@ -5,11 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
-import io.isochron.core.run.MemoryBudget.Account;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.context.Peer;
-import io.isochron.executor.context.QueryContext;
-import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.RowCursor;
@@ -23,11 +20,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One run of one statement, as the executor sees it. */
-public class Run implements QueryContext {
+public class Run extends SessionContext {
   /** A query that ends sooner than this would gain little from other gateways. */
   private static final Duration SHORT = Duration.ofMillis(50);
 
-  private final SessionState session;
   private final Settings settings;
   private final Snapshot snapshot;
   private final Parameters parameters;
@@ -43,7 +39,7 @@ public class Run implements QueryContext {
       Snapshot snapshot,
       Parameters parameters,
       OwnChanges own) {
-    this.session = session;
+    super(session);
     this.settings = settings;
     this.snapshot = snapshot;
     this.parameters = parameters;
@@ -136,20 +132,5 @@ public class Run implements QueryContext {
 
   private boolean readsOnlyCommitted() {
     return own.isEmpty() && session.readSet() == null && !snapshot.hasDefinitions();
-  }
-
-  @Override
-  public Resources newResources() {
-    return session.cluster().reports().lease();
-  }
-
-  @Override
-  public long memoryLimit() {
-    return session.cluster().queryMemoryBytes();
-  }
-
-  @Override
-  public Account memory() {
-    return session.memory();
   }
 }

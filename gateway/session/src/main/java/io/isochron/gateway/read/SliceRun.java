@@ -10,8 +10,6 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account;
 import io.isochron.executor.Query;
 import io.isochron.executor.context.OpenTable;
-import io.isochron.executor.context.QueryContext;
-import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.Cursors;
@@ -30,11 +28,10 @@ import java.util.function.Function;
  * A slice of another gateway's report, as the executor sees it. That gateway has checked the rights
  * and fixed the deltas.
  */
-public final class SliceRun implements QueryContext {
+public final class SliceRun extends SessionContext {
   private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(1);
 
   private final SliceCalls.Start start;
-  private final SessionState session;
   private final Cancellation cancellation;
   private final ZoneId zone;
 
@@ -56,8 +53,8 @@ public final class SliceRun implements QueryContext {
   }
 
   private SliceRun(SliceCalls.Start start, SessionState session) {
+    super(session);
     this.start = start;
-    this.session = session;
     cancellation = session.cancellation();
     zone = ZoneId.of(start.slice().zone());
   }
@@ -116,20 +113,5 @@ public final class SliceRun implements QueryContext {
   @Override
   public void checkCancelled() {
     cancellation.check();
-  }
-
-  @Override
-  public Resources newResources() {
-    return session.cluster().reports().lease();
-  }
-
-  @Override
-  public long memoryLimit() {
-    return session.cluster().queryMemoryBytes();
-  }
-
-  @Override
-  public Account memory() {
-    return session.memory();
   }
 }
