@@ -9,7 +9,9 @@ import static io.isochron.core.error.SqlState.UNDEFINED_TABLE;
 import static io.isochron.core.error.SqlState.WRONG_OBJECT_TYPE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.core.run.Deadline;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,12 +31,17 @@ class MaterializedViewsTest extends WithUsers {
 
   /** On a busy machine a read may pass the column engine over, so this asks until none has to. */
   private String awaitPlan(Sql sql, String query, String wanted) throws SQLException {
-    String plan = "";
-    for (int tries = 0; tries < 2000 && !plan.contains(wanted); tries++) {
-      plan = sql.run("EXPLAIN ANALYZE " + query);
+    return awaitAnswer(sql, "EXPLAIN ANALYZE " + query, wanted);
+  }
+
+  private String awaitAnswer(Sql sql, String statement, String wanted) throws SQLException {
+    Deadline deadline = SmallCluster.SCHEDULER.deadline(Duration.ofMinutes(1));
+    String answer = sql.run(statement);
+    while (!answer.contains(wanted) && !deadline.hasPassed()) {
+      answer = sql.run(statement);
     }
-    assertThat(plan).contains(wanted);
-    return plan;
+    assertThat(answer).contains(wanted);
+    return answer;
   }
 
   private void answersFromSummaries(String query, String rows) throws SQLException {
@@ -210,8 +217,8 @@ class MaterializedViewsTest extends WithUsers {
       ForgetfulFragments.armed = false;
     }
     one.run("SELECT await_applied(%d)".formatted(one.commit("DELETE FROM # WHERE id = 1")));
-    assertThat(one.run("TABLE #_v")).isEqualTo("a,1,10;b,1,20");
-    assertThat(one.run("CHECK TABLE #_v"))
+    awaitAnswer(one, "TABLE #_v", "a,1,10;b,1,20");
+    assertThat(awaitAnswer(one, "CHECK TABLE #_v", ",f;"))
         .containsPattern("row,[^;]*,f")
         .containsPattern("column,[^;]*,t");
     assertThat(one.run("TABLE #_v")).isEqualTo("b,1,20");

@@ -33,6 +33,9 @@ public final class SummaryReads {
   private static final Logger LOG = LoggerFactory.getLogger(SummaryReads.class);
   private static final Duration TIMEOUT = SummaryCalls.PATIENCE.plusMillis(1200);
 
+  /** No other node can answer a check in a slow one's place. */
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(10);
+
   /** Waits for a reply, unless the statement is cancelled first. */
   public interface Waiter {
     <T> T await(CompletableFuture<T> reply);
@@ -116,7 +119,7 @@ public final class SummaryReads {
     CatalogState state = peers.catalog().state();
     for (int shard = 0; shard < table.shards().size(); shard++) {
       for (Node node : Peers.holders(state, new CopyId(table.id(), shard))) {
-        if (peers.seemsUp(node)) {
+        if (node.up()) {
           byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard);
         }
       }
@@ -173,7 +176,7 @@ public final class SummaryReads {
 
   private <Q, R> CompletableFuture<Optional<R>> call(Node node, Method<Q, R> method, Q request) {
     return peers
-        .call(node, method, request, TIMEOUT)
+        .call(node, method, request, method.equals(SummaryCalls.CHECK) ? CHECK_TIMEOUT : TIMEOUT)
         .thenApply(Optional::of)
         .exceptionally(
             failure -> {
