@@ -2,6 +2,7 @@ package io.isochron.backup;
 
 import io.isochron.backup.IncrementFile.Offset;
 import io.isochron.catalog.state.StreamPosition;
+import io.isochron.catalog.stream.StreamRecord.Checkpoint;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.ArrayList;
@@ -109,12 +110,23 @@ final class Chain {
     return way.reversed();
   }
 
+  /** Where a way ends, and the last checkpoint on it. */
+  record Tip(Offset offset, StreamPosition position, Checkpoint checkpoint) {}
+
+  Tip tipOf(List<IncrementFile> way) {
+    if (way.isEmpty()) {
+      return new Tip(Offset.of(start()), start(), Checkpoint.of(base.state()));
+    }
+    Increment last = open(way.getLast());
+    return new Tip(way.getLast().to(), last.to(), (Checkpoint) last.last().records().getLast());
+  }
+
   /** Throws {@code DAMAGED} unless the file is whole, and is what its name says. */
   Increment open(IncrementFile file) {
     Increment increment = place.increment(file.blob());
     if (!increment.from().cluster().equals(start().cluster())
-        || !Offset.of(increment.from()).equals(file.from())
-        || !Offset.of(increment.to()).equals(file.to())) {
+        || !file.from().isAt(increment.from())
+        || !file.to().isAt(increment.to())) {
       throw SqlState.DAMAGED.error(
           "the backup in %s is damaged: its file %s was renamed, or is of another cluster"
               .formatted(place, file.blob().name()));

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
  *
  * @param version the cluster's, when the last record had been read
  * @param files its records but for the last few, in order
+ * @param last ends with its checkpoint
  */
 record Increment(
     StreamPosition from, StreamPosition to, int version, List<Contents.Blob> files, Changes last) {

@@ -22,18 +22,37 @@ record IncrementFile(Offset from, Offset to, String run, Contents.Blob blob) {
               + Offset.FORM
               + "(_\\p{XDigit}{8})-(\\d{1,9})-(\\p{XDigit}{16})");
 
-  /** The last delta and the last event before a place in the stream. */
-  record Offset(long delta, long event) implements Comparable<Offset> {
-    static final String FORM = "(\\d{1,18})\\.(\\d{1,18})";
+  /**
+   * The last delta and the last event before a place in the stream.
+   *
+   * @param revision counts the increments there that have only a checkpoint, as after {@code
+   *     setval}
+   */
+  record Offset(long delta, long event, int revision) implements Comparable<Offset> {
+    static final String FORM = "(\\d{1,18})\\.(\\d{1,18})\\.(\\d{1,9})";
     private static final Comparator<Offset> ORDER =
-        Comparator.comparingLong(Offset::delta).thenComparingLong(Offset::event);
+        Comparator.comparingLong(Offset::delta)
+            .thenComparingLong(Offset::event)
+            .thenComparingInt(Offset::revision);
 
     static Offset of(StreamPosition position) {
-      return new Offset(position.delta(), position.event());
+      return new Offset(position.delta(), position.event(), 0);
     }
 
     static Offset of(Matcher name, int group) {
-      return new Offset(Long.parseLong(name.group(group)), Long.parseLong(name.group(group + 1)));
+      return new Offset(
+          Long.parseLong(name.group(group)),
+          Long.parseLong(name.group(group + 1)),
+          Integer.parseInt(name.group(group + 2)));
+    }
+
+    boolean isAt(StreamPosition position) {
+      return delta == position.delta() && event == position.event();
+    }
+
+    /** Where an increment from here to a position ends. */
+    Offset movedTo(StreamPosition position) {
+      return isAt(position) ? new Offset(delta, event, revision + 1) : of(position);
     }
 
     @Override
@@ -43,7 +62,7 @@ record IncrementFile(Offset from, Offset to, String run, Contents.Blob blob) {
 
     @Override
     public String toString() {
-      return delta + "." + event;
+      return delta + "." + event + "." + revision;
     }
   }
 
@@ -55,13 +74,13 @@ record IncrementFile(Offset from, Offset to, String run, Contents.Blob blob) {
     }
     var blob =
         new Contents.Blob(
-            file, Integer.parseInt(name.group(6)), Long.parseUnsignedLong(name.group(7), 16));
+            file, Integer.parseInt(name.group(8)), Long.parseUnsignedLong(name.group(9), 16));
     return Optional.of(
-        new IncrementFile(Offset.of(name, 1), Offset.of(name, 3), name.group(5), blob));
+        new IncrementFile(Offset.of(name, 1), Offset.of(name, 4), name.group(7), blob));
   }
 
-  static IncrementFile write(BackupLocation place, Increment increment, String run) {
-    String name = PREFIX + Offset.of(increment.from()) + "-" + Offset.of(increment.to()) + run;
+  static IncrementFile write(BackupLocation place, Offset from, Increment increment, String run) {
+    String name = PREFIX + from + "-" + from.movedTo(increment.to()) + run;
     return named(place.putIncrement(name, increment).name()).orElseThrow();
   }
 }

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 final class IncrementWriter implements Consumer<StreamRecord> {
   private static final String PREFIX = "changes-";
   private static final Pattern NAME =
-      Pattern.compile(PREFIX + Offset.FORM + "(_\\p{XDigit}{8})-\\d+(\\.part)?");
+      Pattern.compile(PREFIX + Offset.FORM + "(?<run>_\\p{XDigit}{8})-\\d+(\\.part)?");
   private static final int FILE_BYTES = 8 << 20;
   private static final int FILES_AT_ONCE = 4;
 
@@ -30,13 +30,13 @@ final class IncrementWriter implements Consumer<StreamRecord> {
 
   private final BackupLocation place;
   private final Scheduler scheduler;
-  private final StreamPosition from;
+  private final Chain.Tip from;
   private final String run;
   private final List<CompletableFuture<Contents.Blob>> files = new ArrayList<>();
   private List<StreamRecord> unsaved = new ArrayList<>();
   private long unsavedBytes;
 
-  IncrementWriter(BackupLocation place, Scheduler scheduler, StreamPosition from) {
+  IncrementWriter(BackupLocation place, Scheduler scheduler, Chain.Tip from) {
     this.place = place;
     this.scheduler = scheduler;
     this.from = from;
@@ -47,7 +47,7 @@ final class IncrementWriter implements Consumer<StreamRecord> {
   public void accept(StreamRecord record) {
     unsaved.add(record);
     unsavedBytes += bytesOf(record);
-    if (unsavedBytes >= FILE_BYTES) {
+    if (unsavedBytes >= FILE_BYTES && !(record instanceof StreamRecord.Checkpoint)) {
       save(new Increment.Changes(unsaved));
       unsaved = new ArrayList<>();
       unsavedBytes = 0;
@@ -69,15 +69,26 @@ final class IncrementWriter implements Consumer<StreamRecord> {
     if (files.size() >= FILES_AT_ONCE) {
       var _ = Futures.join(files.get(files.size() - FILES_AT_ONCE));
     }
-    String name = PREFIX + Offset.of(from) + run + "-" + files.size();
+    String name = PREFIX + from.offset() + run + "-" + files.size();
     files.add(scheduler.spawn(() -> place.putChanges(name, changes)));
+  }
+
+  /** Sequences, floors and consumers move with neither a delta nor an event. */
+  boolean hasNews(StreamPosition to) {
+    var was = from.checkpoint();
+    var now = (StreamRecord.Checkpoint) unsaved.getLast();
+    return !to.isAt(from.position())
+        || !now.equals(
+            new StreamRecord.Checkpoint(
+                now.head(), was.counters(), was.floors(), was.consumers(), was.doubts()));
   }
 
   IncrementFile finish(StreamPosition to) {
     List<Contents.Blob> saved = files.stream().map(Futures::join).toList();
     return IncrementFile.write(
         place,
-        new Increment(from, to, Format.written(), saved, new Increment.Changes(unsaved)),
+        from.offset(),
+        new Increment(from.position(), to, Format.written(), saved, new Increment.Changes(unsaved)),
         run);
   }
 
@@ -91,8 +102,8 @@ final class IncrementWriter implements Consumer<StreamRecord> {
         Chain.incrementsIn(place).stream().map(IncrementFile::run).collect(Collectors.toSet());
     names.stream()
         .map(NAME::matcher)
-        .filter(name -> name.matches() && !finished.contains(name.group(3)))
-        .filter(name -> Offset.of(name, 1).compareTo(Offset.of(from)) < 0)
+        .filter(name -> name.matches() && !finished.contains(name.group("run")))
+        .filter(name -> Offset.of(name, 1).compareTo(from.offset()) < 0)
         .forEach(name -> place.delete(name.group()));
   }
 }

@@ -66,7 +66,7 @@ public final class IncrementalBackup {
       return beginAgain(SqlState.DAMAGED, e, chain, chains.lastKey() + 1);
     }
     try {
-      return extend(chain, way.isEmpty() ? chain.start() : chain.open(way.getLast()).to());
+      return extend(chain, chain.tipOf(way));
     } catch (IsochronException e) {
       return beginAgain(SqlState.HISTORY_GONE, e, chain, chains.lastKey() + 1);
     }
@@ -108,7 +108,7 @@ public final class IncrementalBackup {
       return new Result(whole.describe(), whole.state().lastDelta());
     }
     Chain chain = new Chain(place);
-    Result since = extend(chain, chain.start());
+    Result since = extend(chain, chain.tipOf(List.of()));
     return new Result(whole.describe() + ", and " + since.description(), since.delta());
   }
 
@@ -140,15 +140,16 @@ public final class IncrementalBackup {
     }
   }
 
-  private Result extend(Chain chain, StreamPosition from) {
+  private Result extend(Chain chain, Chain.Tip tip) {
+    StreamPosition from = tip.position();
     if (chain.base().state().formatVersion() < FIRST_FORMAT_WITH_A_STREAM) {
       throw SqlState.HISTORY_GONE.error(
           "it is of an older format, whose definitions no stream has");
     }
     holdHistory(chain.base().state(), from.delta());
-    IncrementWriter writer = new IncrementWriter(chain.place(), operator.scheduler(), from);
+    IncrementWriter writer = new IncrementWriter(chain.place(), operator.scheduler(), tip);
     StreamPosition to = DeltaReader.of(operator).readToLatest(from, writer.andThen(this::tell));
-    if (to.isAt(from)) {
+    if (!writer.hasNews(to)) {
       changeConsumer(chain.base().state(), new ConsumerChange.Advance(to.delta()));
       return new Result("nothing new", to.delta());
     }

@@ -192,6 +192,8 @@ class IncrementalBackupTest extends OnCluster {
           assertThat(copy.number("INSERT INTO counted DEFAULT VALUES RETURNING id"))
               .isGreaterThan(1);
           backUp(restored, again, false);
+          copy.run("SELECT setval('counted_id_seq', 1500000000)");
+          backUp(restored, again, false);
         });
 
     long jumped = RestorePoint.latestIn(again).delta();
@@ -209,6 +211,7 @@ class IncrementalBackupTest extends OnCluster {
               .containsExactly("0");
           assertThat(copy.commit("CREATE TABLE own AS SELECT * FROM t"))
               .isGreaterThan(jumped + 100_000);
+          assertThat(copy.number("SELECT nextval('counted_id_seq')")).isGreaterThan(1_500_000_000);
         });
   }
 
