@@ -3,9 +3,9 @@
 ## The problem
 
 The median delta took 1.7 to 1.9 s, and the worst of ten 2.0 to 4.1. The aim was 2.0 s in every run, and 1.2 times the median.
-**It is met only while the host neither throttles the disk nor has to supply fresh memory.**
+**It is met only while the host does not take the cores, throttle the disk or have to supply fresh memory.**
 
-All figures are from the main job on 32 virtual cores, with its idle time before the deltas cut from 30 s to between 11 and 18. Each variant ran once, so its times tell little.
+Up to the result, all figures are from the main job on 32 virtual cores, with its idle time before the deltas cut from 30 s to between 11 and 18. Each variant ran once, so its times tell little.
 We judged by processor time instead, read from `/proc` for each thread after each delta, and by the busy cores and the disk's rate every 25 ms.
 
 ## Where a usual delta goes
@@ -76,10 +76,26 @@ We had guessed that the compilers keep working because code is thrown away. Logs
 | Three parts and a parity in place of two stages | 48 bytes for 72, but no holder could apply from its own disk, and every way of healing would change |
 | Stages written past the page cache | About 1 CPU-second. Each message would wait for the disk |
 
+## The result
+
+The whole job, with its 30 s of idle time, alternating on a busy host. Between the two commits lie these changes and many others.
+
+| | 92b335b8 | c41ff39c |
+| --- | --- | --- |
+| Median, s | 1.93, 2.36, 1.62 | 1.78, 1.89, 1.55 |
+| Worst of ten, s | 2.33, 4.75, 1.77 | 1.95, 3.22, 3.66 |
+| Time taken by the host, % | 10, 6, 2 | 3, 9, 3 |
+
+**These runs show no gain in the worst of ten**, and one in the median that is within the noise. The last run's three slow deltas at its end look like the throttle, though the disk was not sampled.
+
+Logs also showed every engine node throwing its compiled merge away at the first window in which a chunk has no value. The warm-up now has such a chunk. That was not timed by itself.
+
 ## One gzip file
 
-One core inflates about 140 MB of such CSV a second, a tenth of what the gateways take. A deflate block can be found by trying each bit, but it may copy from the 32 KiB before it.
+One core inflates 140 to 200 MB of such CSV a second, a seventh of what the gateways take. A deflate block can be found by trying each bit, but it may copy from the 32 KiB before it.
 `DeflateRange` inflates a megabyte twice with the JDK's own inflater, after two made-up windows, and the bytes that differ say where they were copied from. Only each part's last 32 KiB are resolved in series.
 A decoder of our own could do it in one pass, at the price of keeping one. The loader's processor time goes from 3.2 s to 5.7 for 390 MB, so only a file that is most of its load is read so.
+Ten million rows took 3.1 and 2.7 s, against 5.1 twice for the old loader on the same cluster. That is the time of any single COPY stream: psql takes 2.7 to 2.9, and plain CSV in eight streams 1.1.
+Cutting the inflated rows into several streams is the next step.
 
 A fifth of a Parquet load's own time is page faults in its new heap. Huge pages made its system time 2.1 to 2.8 s, against 1.2 to 1.4, and were not taken.
