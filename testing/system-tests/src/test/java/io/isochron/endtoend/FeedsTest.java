@@ -172,7 +172,14 @@ class FeedsTest extends OnCluster {
     produce(
         "rates",
         1,
-        List.of("1,1.5,a\r\n", "2,2.5,\"b\nc\"", "3,-1,", "4,4,\"d", "5,5,e\"", "6,6,f"));
+        List.of(
+            "1,1.5,a\r\n",
+            "2,2.5,\"b\nc\"",
+            "3,-1,",
+            "4,4,\"d",
+            "5,5,e\"",
+            "6,6,f\n\n",
+            "7,NaN,g"));
     Files.writeString(folder.resolve("right"), kafka.securedProperties());
     Files.writeString(
         folder.resolve("wrong"), kafka.securedProperties().replace("\"app\"", "\"other\""));
@@ -184,7 +191,9 @@ class FeedsTest extends OnCluster {
     assertThat(first.rows("SELECT id FROM rates ORDER BY id")).containsExactly("1", "2");
     assertThat(run(ingest + "right --skip 1:2").failed())
         .contains("partition 1, offset 3", "unterminated");
-    run(ingest + "right --skip 1:3-4").succeeded();
+    assertThat(run(ingest + "right --skip 1:3-4").failed())
+        .contains("partition 1, offset 6", "NaN");
+    run(ingest + "right --skip 1:6").succeeded();
     assertThat(first.rows("SELECT note FROM rates ORDER BY id")).containsExactly("a", "b\nc", "f");
   }
 

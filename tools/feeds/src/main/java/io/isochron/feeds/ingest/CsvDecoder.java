@@ -14,8 +14,10 @@ final class CsvDecoder implements Decoder {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
   private final String columns;
+  private final boolean hasSeveralColumns;
 
   CsvDecoder(TargetTable table, List<String> named) {
+    hasSeveralColumns = (named.isEmpty() ? table.columns() : named).size() > 1;
     columns =
         Sql.identifiers(
                 named.isEmpty()
@@ -46,6 +48,10 @@ final class CsvDecoder implements Decoder {
     }
     if (quoted) {
       throw SqlState.BAD_COPY_FORMAT.error("unterminated CSV quoted field");
+    }
+    // With one column, a blank line is a NULL.
+    while (hasSeveralColumns && size > 1 && csv[size - 1] == '\n' && csv[size - 2] == '\n') {
+      size--;
     }
     if (size == 0 || csv[size - 1] != '\n') {
       csv[size++] = '\n';

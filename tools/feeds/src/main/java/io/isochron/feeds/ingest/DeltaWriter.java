@@ -73,7 +73,8 @@ final class DeltaWriter {
       String state = String.valueOf(e.getSQLState());
       if (!state.startsWith("22")
           && !state.startsWith("23")
-          && !ServerError.is(e, SqlState.LIMIT_EXCEEDED)) {
+          && !ServerError.is(e, SqlState.LIMIT_EXCEEDED)
+          && !ServerError.is(e, SqlState.NOT_SUPPORTED)) {
         throw e;
       }
       if (lines.size() == 1) {
