@@ -60,3 +60,7 @@ Four writes at once every 20 s, 75,000 reads and 1,000 small commits a second. O
 | Reads that failed | 332, one for each connection to that gateway | 332 |
 
 About 35 small commits took 6 to 7 s each time, while their clients waited out the silent gateway.
+
+## Reads, on servers that the clients can fill
+
+Do reads grow with the machines where the servers are the limit? A third run asks that of 4 and then 12 servers of only 2 cores.
