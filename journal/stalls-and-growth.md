@@ -31,7 +31,7 @@ allocates queues up. ZGC also gives pages back after five idle minutes, so it ca
 
 That the nodes' stalls had the same cause is inferred from their collectors' logs; no profile caught one. A local cluster's heaps still grow, since thirteen full ones would take most of a laptop.
 
-## Deltas grow with the machines; reads were not shown to
+## Deltas grow with the machines
 
 | Servers | 4 | 12 | 12, second run |
 | --- | --- | --- | --- |
@@ -64,3 +64,12 @@ About 35 small commits took 6 to 7 s each time, while their clients waited out t
 ## Reads, on servers that the clients can fill
 
 Do reads grow with the machines where the servers are the limit? A third run asks that of 4 and then 12 servers of only 2 cores.
+A first try measured nothing, since its readers started before the cluster served.
+
+| Reads served a second, of 5 million rows, in successive 12 s | | | | | |
+| --- | --: | --: | --: | --: | --: |
+| 4 servers | 12,000 | 16,300 | 19,000 | 18,600 | 19,300 |
+| 12 servers | 31,000 | 41,000 | 45,800 | 47,000 | 49,400 |
+
+Three times the servers gave 2.6 times the reads, with about a tenth of their time idle. A core served far fewer than on the large servers, and we did not find out why.
+These JVMs were two minutes old, with five to a machine.
