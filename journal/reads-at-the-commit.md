@@ -60,7 +60,14 @@ With `-Disochron.noBeacons=true`, which still reads rows in place, every read wa
 | 8 | 65 to 124 |
 | 64 | 81 to 214 |
 
-So the wake-ups themselves are the cost.
+So the wake-ups themselves are the cost. That host took 1 to 6%. On a calm one we went the other way, for two windows each:
+
+| Loops in a gateway | 16 | 16 | 4 | 4 | 2 |
+| --- | --- | --- | --- | --- | --- |
+| Probes begun in that time | 2 | 1 | 2 | 1 | 1 |
+| p99, ms | 12.8, 9.6 | 10.1, 6.9 | 12.8, 5.0 | 9.4, 4.2 | 6.1, 10.0 |
+
+Fewer of both may gain a third, and none nears 2 ms. Nothing was changed, since their cost flat out was not measured.
 
 ## Other shapes
 
@@ -76,6 +83,20 @@ Flat out from 64 connections, with keys of Zipf's law among a million. One run, 
 | An index | 483,000 | 82,000 | 5.2 |
 
 So the loss under overload that we had seen on eight cores was probably the client's. The profiles of the last three are flat, and their misses are what costs.
-Afterwards they were given the two thirds of the cache that keys no longer use, and each answer became one array: about six times as many fit.
+Afterwards they were given the two thirds of the cache that keys no longer use, and each answer became one array: by estimate, six times as many fit.
+In five seconds of each they then reached 159,000, 77,000 and 82,000 a second. **So only the first shows a gain.**
+
+**50,000 reads a second on 2,000 connections still miss 10 ms by far.** In 60 tables, beside 300 small commits and 5 reports a second, all were served, with a p99 of 290 and 380 ms in two runs of under ten seconds.
+PostgreSQL served 46,000, with 570 and 820. So pgbench may be much of it, but we did not find out.
+
+On eight cores, with the client on them too, reads by key reached 109,000 a second against PostgreSQL's 147,000. That took 36 s, from 12,000 on the new cluster.
 
 Under TLS the JDK's engine is a ninth of a gateway's time, so no native library was added. A read then allocates 6.7 KB, and 3.4 without.
+
+## What remains
+
+**The goal is still missed.** Three whole runs of the main job with all of this, on a host that took 2 to 10%, had a p99 of 2.4, 5.9 and 6.0 ms in the median window, and 5.7, 38 and 8.8 in the worst.
+In turn with them, 92b335b8 had 3.1, 4.8 and 3.6, and at worst 7.9, 102 and 25. So only the worst window gained there. No whole run of the final code met a calm host.
+The floor is a gateway that answers with [one fixed row](reads-without-a-hop.md#each-design-alone): 0.9 ms, and 1.7 at worst.
+
+A gateway's collector still pauses for up to 25 ms while rows arrive. A process of its own for COPY would end that, and was not built. With a quarter of the time stolen, p99 is 30 to 240 ms.
