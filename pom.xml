@@ -17,12 +17,11 @@
     <module>catalog/memory</module>
     <module>catalog/raft</module>
     <module>catalog/rules</module>
-    <module>catalog/supervisor</module>
     <module>storage/cold</module>
-    <module>storage/engine-api</module>
     <module>storage/host</module>
     <module>storage/node-api</module>
     <module>engines/analytic</module>
+    <module>engines/api</module>
     <module>engines/column</module>
     <module>engines/columnar</module>
     <module>engines/files</module>
@@ -42,10 +41,11 @@
     <module>gateway/pgwire</module>
     <module>gateway/session</module>
     <module>server/backup</module>
+    <module>server/client</module>
     <module>server/config</module>
     <module>server/node</module>
+    <module>server/supervisor</module>
     <module>tools/cli</module>
-    <module>tools/client</module>
     <module>tools/feeds</module>
     <module>tools/loader</module>
     <module>testing/bench</module>
