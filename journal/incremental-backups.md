@@ -41,5 +41,8 @@ A restored cluster used to go on from N + 1, which the original had usually give
 | A delta that marks the jump, as a recovery makes | The latest delta would no longer be the one that `restore` prints, which programs compare |
 | **A gap that the first write ends** | Chosen. Only that write's number changes |
 
+At first every restore jumped. That broke the released promise that the next delta follows the backup's, also for a copy that is made only to test on. Now the numbers jump
+only where the backup shows a reason: later deltas in the place, or consumers, which would silently pass over the new cluster's deltas up to where they had got.
+
 The wrong guess was that `Draft.nextDelta` alone worked out the next number. A transaction's view of its own definitions added one too, so `CREATE TABLE AS` got 72000 as a
 restored cluster's first write. The test of a second restore found it.

@@ -63,7 +63,7 @@ public sealed interface SiteCommand {
       SWITCHOVER,
       /** It may have gone on, and may still. */
       FAILOVER,
-      /** It was backed up. The numbers jump with the restored cluster's first write. */
+      /** It was backed up. The numbers may jump with the restored cluster's first write. */
       RESTORE
     }
   }

@@ -48,6 +48,9 @@ public final class Restore {
   private final Contents contents;
   private final CatalogState state;
 
+  /** The delta to which increments will take that state, or 0. */
+  private final long replayedTo;
+
   /** Works out the new cluster's first state, and changes nothing. */
   public Restore(BackupLocation place, ClusterConfig config) {
     this(place, config, state -> skipping(state, 0));
@@ -57,8 +60,14 @@ public final class Restore {
     return RestoredState.skipping(restored, firstOwnDelta(restored, highestKnown));
   }
 
-  /** A number beyond any that the cluster which was backed up has given out since. */
+  /**
+   * The next number, unless the backup shows that it is taken or a consumer may have got past it.
+   * Then it is one beyond any that the cluster which was backed up has given out since.
+   */
   static long firstOwnDelta(CatalogState restored, long highestKnown) {
+    if (highestKnown <= restored.lastDelta() && restored.consumers().isEmpty()) {
+      return restored.nextDelta();
+    }
     return DeltaGaps.nextNumber(
         Math.max(highestKnown, restored.nextDelta()),
         restored.stampedAt(),
@@ -68,16 +77,18 @@ public final class Restore {
 
   /** The same, with another last change to that state than the skipping of delta numbers. */
   public Restore(BackupLocation place, ClusterConfig config, UnaryOperator<CatalogState> change) {
-    this(place, place.contents(), config, change);
+    this(place, place.contents(), 0, config, change);
   }
 
   Restore(
       BackupLocation place,
       Contents contents,
+      long replayedTo,
       ClusterConfig config,
       UnaryOperator<CatalogState> change) {
     this.place = place;
     this.contents = contents;
+    this.replayedTo = replayedTo;
     if (config.cold() == null
         && contents.tables().values().stream().anyMatch(it -> !it.history().cold().isEmpty())) {
       throw SqlState.BAD_CONFIGURATION.error(
@@ -185,10 +196,10 @@ public final class Restore {
     return state.clusterId();
   }
 
-  /** A restored cluster's first own delta ends a gap. */
+  /** A cluster whose numbers are yet to jump has had no write, whichever delta it is at. */
   private boolean isWrittenTo(CatalogState formed) {
     return formed.site().takesWrites()
-        && formed.lastDelta() != state.lastDelta()
+        && formed.lastDelta() != Math.max(state.lastDelta(), replayedTo)
         && formed.nextDelta() == formed.lastDelta() + 1;
   }
 

@@ -169,6 +169,7 @@ public final class RestorePoint {
     return new Restore(
         chain.place(),
         whole,
+        delta,
         config,
         state ->
             way.isEmpty()

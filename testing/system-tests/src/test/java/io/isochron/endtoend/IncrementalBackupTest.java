@@ -209,8 +209,7 @@ class IncrementalBackupTest extends OnCluster {
               .containsExactly("450");
           assertThat(copy.rowsOfEach(RESTORED_ENGINES, query.formatted(jumped)))
               .containsExactly("0");
-          assertThat(copy.commit("CREATE TABLE own AS SELECT * FROM t"))
-              .isGreaterThan(jumped + 100_000);
+          assertThat(copy.commit("CREATE TABLE own AS SELECT * FROM t")).isEqualTo(jumped + 1);
           assertThat(copy.number("SELECT nextval('counted_id_seq')")).isGreaterThan(1_500_000_000);
         });
   }

@@ -319,10 +319,12 @@ final class Draft {
     delta = new DeltaRecord(number, stamp, 0, null, User.ADMIN, List.of(), 0, null, kind);
   }
 
-  /** Gives the next delta a number further on. Until then the last one stays the latest. */
+  /** Gives the next delta at least this number. Until then the last one stays the latest. */
   void skipAtNextDelta(long number) {
     long last = before.lastDelta();
-    lineage = lineage.plus(new DeltaGaps.Gap(last, last, number, stamp, stamp));
+    if (number > nextDelta()) {
+      lineage = lineage.plus(new DeltaGaps.Gap(last, last, number, stamp, stamp));
+    }
   }
 
   /** Answers with a refusal, yet keeps what this entry has changed. */
