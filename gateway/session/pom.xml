@@ -14,7 +14,9 @@
   <description>Sessions, transactions and statements.</description>
 
   <properties>
-    <forkCount>${long-tests.jvms}</forkCount>
+    <forkCount>0.2C</forkCount>
+    <!-- Classes would otherwise share a cluster, in an order that differs from run to run. -->
+    <reuseForks>false</reuseForks>
   </properties>
 
   <dependencies>

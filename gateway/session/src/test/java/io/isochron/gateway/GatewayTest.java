@@ -1,5 +1,6 @@
 package io.isochron.gateway;
 
+import io.isochron.catalog.state.Namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -48,10 +49,17 @@ abstract class GatewayTest {
   }
 
   @AfterEach
-  void closeConnections() throws SQLException {
+  @Timeout(120)
+  void closeConnections() throws SQLException, InterruptedException {
     SmallCluster.CATALOGS.forEach(LaggingCatalog::behave);
     for (Sql sql : opened) {
       sql.connection().close();
+    }
+    // Temporary tables are dropped in the background, by deltas that would surprise the next test.
+    while (SmallCluster.CATALOGS.stream()
+        .flatMap(it -> it.state().tables().values().stream())
+        .anyMatch(it -> Namespace.isTemporary(it.name()))) {
+      Thread.sleep(20);
     }
     List<Throwable> halts = List.copyOf(SmallCluster.HALTS);
     SmallCluster.HALTS.clear();
