@@ -1,8 +1,8 @@
 package io.isochron.gateway;
 
-import io.isochron.catalog.state.Namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.state.Namespace;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -57,6 +57,8 @@ final class Seeds {
       List<String> command =
           new ArrayList<>(
               List.of(
+                  // Simulated time can wait, unlike that of the real clusters beside it.
+                  "nice",
                   Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                   "-XX:+UseSerialGC"));
       command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
