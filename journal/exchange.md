@@ -27,7 +27,7 @@ known to be alone, so a median over it sorts one range, and a sort skips it.
 Ranges were chosen over merging sorted runs because they reuse the exchange and leave no serial merge. They write the rows twice.
 
 A partition is a list of immutable, checksummed chunks, named by source and number, and a task needs no session: its subqueries
-are computed first. That is what running it on another machine needs. It is not built.
+are computed first. That is what running it on another machine needs. [Slices](slices.md) were built instead.
 
 ## Figures
 
