@@ -50,7 +50,7 @@ It read ahead as far as a rewrite could join, which failed past 65,536 files, an
 
 ## Measurements
 
-All are single runs, and small. [Performance](../docs/performance.md#long-runs) has the day and the 365 weeks. Those have the periods and files of seven years, but 7,300 deltas in place of 1.8 million.
+All are single runs, and small: the day had 100,000 rows, and the 365 weeks 7,300 deltas in place of 1.8 million. [A later entry](history-at-length.md) has longer ones, and what became of the misses here.
 
 **Regrouping.** Seven ranges that the release of format 2 had written became three periods within 45 s of the upgrade, with the same checksums, lookups and history. The snapshots were 4 to 7% of their periods' bytes, and the store grew by 2%.
 

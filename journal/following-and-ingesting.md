@@ -27,6 +27,12 @@ A rebuild is given as deletes and inserts. One "truncate" event would be shorter
 
 The first version failed on a table of over 830 columns, whose old and new values passed the limit on a target list. Queries of changes now have twice that limit.
 
+The two streams were later compared for logic written twice, by reading and by a search for repeated lines, and none was found. They share the consumers, their hold on retention and the engines' scan of
+changed versions. What differs has to: one has packed rows and every definition under the cluster's secret, and the other old values of some tables under a user's rights.
+
+On three busy cores, 9.5 million updates took 23 s to a pipe and 31 s to Kafka, and `ingest` took 310,000 JSON records a second. The same code on eight quiet cores [met the aims](../docs/performance.md#following-and-ingesting)
+of 20 s and 500,000, so nothing was tuned. Kafka is the nearest to its limit, and most of that time is the command's own CPU.
+
 ## Where positions live
 
 **Out.** Only Kafka can know whether its transaction committed, so the position is the metadata of a group's offset, sent in that transaction. The catalog's position follows it, and only

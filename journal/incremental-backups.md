@@ -22,6 +22,8 @@ Measured once, on three busy cores, with the row and column engines, after a del
 | An increment after one changed row | 386 | 1.6 |
 | A whole backup | 186,507,754 | 4.0 |
 
+After an update of all 10 million rows of a table, on eight quiet cores, an increment took 353 MB and 3.3 s. The whole backup before it had 389 MB.
+
 About 300 bytes of an increment are fixed, so one of a few rows is over twice their packed size.
 
 ## No head file

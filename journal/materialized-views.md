@@ -48,3 +48,4 @@ of what the delta costs. A follower gives up and scans once it has read changes 
 At first every read waited for a lagging column engine for as long as a scan takes. Now only the first does, since another engine has summaries after it.
 
 What is left of a read is spread evenly over the gateway's code, much of it not yet compiled in the first few hundred reads. No warm-up covers it.
+On 30 million rows, in two runs of which the host took 3% and 12%, the first three sets of 300 reads had means of 13.0, 11.9 and 8.1 ms, and of 15.1, 11.5 and 7.6 ms.

@@ -52,3 +52,9 @@ link outward also narrows the way in, which may explain the rest. One-way delays
 - A way that becomes longer is taken for a queue for five to ten seconds. In the model, 20 ms more made that machine's share take 2.3 times as long.
   A machine that was 30 ms away from the start took 1.3 times, while its window grew. Commits do not wait for one such holder.
 - Rows that a node fetches from its peers, and scans' replies, are not paced.
+
+## A starved gateway
+
+Every echo of a gateway that waits for its cores is late, so it held its clients back although that made no lookup quicker. It now tolerates three times the mean lateness of its own timer, if that is
+more than the usual wait. In the model, with timers and echoes each up to 60 ms late, its intake took 1.2 times what the link needs, against 10.8, and the queue's p95 was 119 ms.
+That was not tried on real machines. A starved receiver is still taken for a full link.

@@ -1,6 +1,6 @@
 # From 4 to 64 machines
 
-[docs/performance.md](../docs/performance.md#three-billion-rows-on-64-machines) has the machines and the figures.
+[The last section](#three-billion-rows-on-64-machines) has the machines and the figures.
 We ran 4 machines, then 16 three times, 32 and 64. The day, the faults and the archival at 16 ran before hedges and probes were
 paced. The growth figures are all of one build, from before two holders began to sync a large write as its rows arrive.
 
@@ -62,3 +62,52 @@ to an engine, and 157 s with one. The memory engine was last by a minute.
 | A killed memory node reads its shard back before it serves | 30 to 40 s for 47 million rows. The other engines answer meanwhile. |
 | A restarted memory node once warned that 174 copies were being rebuilt | It had only been killed, and the warning cleared in 10 s. Its log showed no rebuild, so the warning is probably wrong. |
 | `cluster init` is slow for many machines | It writes a machine's folder once for each of its nodes. For 323 nodes it took about a minute, on a very busy machine. |
+
+## Three billion rows on 64 machines
+
+[`./isochron bench fleet`](../docs/benchmark.md#isochron-bench-fleet), one run at each size, with TLS and default settings. Everything here is
+measured, on different sets of machines. The run on 64 was made before bulk rows were [paced](../docs/cores.md#sharing-the-network). No answer was wrong or stale.
+
+| | |
+| --- | --- |
+| Machines | Virtual, 8 AMD EPYC cores, 32 GB and about 30 GB of disk. Each has a gateway and all four engines. Their speeds vary, between runs too |
+| Beside them | Three machines for the catalog, and 8 or 20 clients of 4 or 8 cores |
+| Round trip | 2 to 3 ms at rest, and 25 ms from a client that passes 45,000 packets a second. A bare two-hop relay has a p50 of 4 to 6 ms and a p99 of 14 to 19 |
+| Bandwidth | 80 to 280 MB/s a machine. Traffic is tunnelled on each machine's own cores |
+| Data | 60 tables, of 296 million rows on 16 machines and 3.1 billion on 64 |
+
+### Kestrel's day
+
+Deltas of 10 million rows, seconds apart, under 20,000 reads a second:
+
+| Machines | 16 | 64 |
+| --- | --- | --- |
+| First load of all tables, s | 70 | 251 |
+| A delta, applied everywhere, s | 2.7 to 4.3 over the first ten, and 2.4 to 2.8 later | 2.0 to 3.9, over six |
+| Read p99 during a delta, ms | 29 to 49 | 39 to 54 |
+| The same between deltas | 20 to 26 | 25 to 33 |
+
+The network's bandwidth limits a delta, and its queues set the reads' tail. On 64 machines 150 more deltas followed back to back, under 2,000 reads a second.
+The mean of each thirty stayed between 2.8 and 3.2 s, and the worst took 4.6 s.
+
+### Under a peak, on 12 machines
+
+An early build of format 3, with 146 million rows to begin with and six clients. Each column is one run of a few rounds, beside 1,000 small commits a second, all of which were made.
+Hosts took up to a third of a machine's time. Requests are timed from when they were sent.
+
+| | Four deltas at once | The same as a machine is lost for good | Ten at once, as it comes back |
+| --- | --- | --- | --- |
+| Reads offered a second | 75,000 | 75,000 | 120,000 |
+| Not served | None | 332, on connections to that machine | 0.1%, for lack of a free connection |
+| Read p99 during the deltas, ms | 66 to 80 | 52 to 70 | 96 to 100 |
+| That of a bare relay, by 5 s | 29 to 56 | 27 to 73 | 39 to 85 |
+| Small commits' p99, ms | 92 to 107 | 66 to 124 | 113 to 117 |
+| A delta, acknowledged, s | 4.3 to 6.2 | 4.1 to 7.7 | 9 to 18 |
+| Applied everywhere, s | 6.6 to 9.1 | Up to 42 | 21 to 26 |
+
+Four such machines served 180,000 reads a second with no writes. On servers of 2 cores, three times as many served 2.6 times the reads.
+
+### History, on 16 machines
+
+`ARCHIVE HISTORY` moved 196 million versions (6.8 GB) to one MinIO server in 40 s. The p99 of latest reads went from 26 to 87 ms meanwhile, and that of
+old deltas from 29 to 563 ms.

@@ -18,7 +18,7 @@ cancellation. A subquery's failure is cached, so a subquery must never see that 
 A join skips the rows that cannot match a small input. A slice's inputs are smaller, so it could skip a row whose error the whole query raises. Hence
 nothing that can fail may lie under a sliced join. Every query of the comparison with PostgreSQL also runs sliced, with peers that come late and die.
 
-## Figures: no gain in the total yet
+## Figures
 
 The 25 month-end reports over 20 million shipments, in tables of the column and analytic engines, on an idle machine with no stolen time. Each gateway shared four cores with a column node.
 Seconds of the second pass, in three alternating runs; all gave the same answers. The build with slices also had two other speed-ups of the executor.
@@ -32,5 +32,8 @@ Seconds of the second pass, in three alternating runs; all gave the same answers
 Twice the nodes are 1.1 times as fast, and the aim was 1.7. Reports whose work is in the gateway gain, and groupings whose work is mostly their scan lose.
 
 The wrong guess was that a scan is a quarter of a row's cost, and that the engine nodes share it evenly. In a cluster of this shape, one column node served 48 of a table's 64 shards. A
-table of two engines has a third copy for safety, which `Route` never asks first, and the first copies are not dealt out evenly. Still to try:
-reading all lasting copies in turn, and then measuring the scan's share for each query in place of `Cut.SCAN_SHARE`.
+table of two engines has a third copy for safety, which `Route` never asked first, and the first copies were not dealt out evenly.
+
+Scans now take all lasting copies in turn (33 and 31 shards), and a grouping that the nodes can do is not sliced. Together these made the warm passes of 28 reports
+take 29.7, 26.9 and 23.4 s with one of each node, and 20.5, 18.2 and 17.9 s with two: 1.3 to 1.5 times as fast. The two ran one after the other, on a busy machine.
+In the last pass three groupings were still slower with two: billed twice (0.73 against 0.55 s), and two others by a tenth. Still to try: measuring the scan's share for each query in place of `Cut.SCAN_SHARE`.

@@ -73,3 +73,13 @@ A first try measured nothing, since its readers started before the cluster serve
 
 Three times the servers gave 2.6 times the reads, with about a tenth of their time idle. A core served far fewer than on the large servers, and we did not find out why.
 These JVMs were two minutes old, with five to a machine.
+
+## The whole peak, on 32 servers
+
+Do 32 servers of 8 cores carry ten writes of 10 million rows at once, 1,000 small commits and 200,000 reads a second, on three billion rows, and go on doing so as one loses power?
+Twelve were full at 120,000 reads a second, and their disks cannot hold those rows. One machine has an eighth of the cores.
+
+A second run was to tell what a loss in mid-write costs, now that a loader leaves a silent gateway sooner. The first could not: by its losses in mid-write, its disks had no room for healing.
+
+They carry the writes, and 94% or more of the reads; [the figures](../docs/performance.md#ten-times-the-load-on-32-servers) are in the manual. A loss hardly delays an acknowledgement.
+Healing is the miss. With three losses 77 s apart, all three rounds were applied at the same moment, 94 s after the last loss. We did not find out why the first had to wait for the others.

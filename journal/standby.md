@@ -36,6 +36,8 @@ The first version asked for a stage a megabyte at a time, as nodes ask each othe
 The guess that 64 shards at once would fill the link had overlooked the bound of 48 MB for unfinished shards, which leaves eight
 requests on their way. A request now asks for up to 8 MB. On four busy cores that took 2.5 million rows from 1.29 to 2.35 s down to 1.17 to 1.61 s.
 
+On 32 cores, 10 million rows then took 4.1 to 4.8 s.
+
 Sending chunks before the commit would hide up to 1.3 s more, but costs the primary its cores just when the write needs them. It was not built.
 
 ## Numbers after a promotion
@@ -48,6 +50,27 @@ The promoted cluster does not keep trying to fence its predecessor. A drill behi
 
 ## Starting again
 
-A standby that has been passed could fetch a snapshot by itself. It would first have to delete the only second copy, unasked, perhaps because of the
-very mistake on the primary that it is wanted for. So it stops and says so, and `standby` starts it again. Mending single tables inside the stream would be
-better still, but needs a comparison of keys, and a promotion in the middle would find a table half mended.
+At first `TRUNCATE HISTORY` deleted at once, whatever a standby lacked. So `DELETE` and then a truncation, which is how one erases a person, could stop a standby that was five seconds behind.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the statement, or make it wait | Not built. A standby must not stop its primary |
+| Raise the floor at once, and delete later | Chosen. `retain_history` already keeps deltas below the floor for running reads, so a standby is one more such reader, up to its `max_lag`. The price is that erasure waits for a standby which is away |
+
+That leaves the standby which was away for longer than its bound.
+
+| Option | Verdict |
+| --- | --- |
+| Mend each table inside the stream, by one delta of its differences | Not built. Every read shows `sys_from`, and the mended rows would have another than the primary's. A promotion in the middle would also find tables at different deltas |
+| Each node empties its own folder at an entry in the log | Not built. One wrong entry would destroy a site, and no node has the operator's keys or room for a snapshot |
+| A process beside a local cluster runs the steps of `standby` | Chosen. It does nothing for real machines, where the operator still has to |
+
+`standby` used to delete the data and then fetch the snapshot, which left one copy for as long as the slow link took. Now it fetches first, and a lock keeps a promotion and the deletion apart.
+A standby with deltas that its primary has lost is never emptied unasked.
+
+## Catching up
+
+Each definition ends a batch, and each batch cost a round trip and then its entries, in series. Up to eight small batches are now fetched while earlier ones are saved.
+On loopback, where that gains least, 100 rounds of a one-row delta, a delta of 50 to 5,000 rows and a definition took 5.6 s in place of 7.2, in one run each. That is still only about 50 commits a second:
+a delta of over 64 KB is staged, sealed and committed in series. On saturated cores, before this change, a standby fell ever further behind 18 such deltas a second.
+A page of 4,096 deltas can still take minutes, and `sys.replication` and the consumer used to stand still for all of it. They now move each second.

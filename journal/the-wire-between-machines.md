@@ -3,7 +3,7 @@
 ## The problem
 
 On 16 machines a read's p99 was 33 to 55 ms during a delta, and ten deltas at once put reads seconds behind. Neither cores nor disks were used up.
-The machines have 8 cores, TLS, a round trip of 2 to 3 ms and a tunnelled network. [Performance](../docs/performance.md#three-billion-rows-on-64-machines) has today's figures.
+The machines have 8 cores, TLS, a round trip of 2 to 3 ms and a tunnelled network. [Performance](sixty-four-machines.md#three-billion-rows-on-64-machines) has today's figures.
 
 ## The floor
 

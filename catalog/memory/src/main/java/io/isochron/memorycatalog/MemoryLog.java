@@ -9,8 +9,8 @@ import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.Beacon;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
-import io.isochron.catalog.wire.Standing;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
@@ -21,14 +21,14 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /** A log of one member that keeps nothing, for a node's rehearsal and for tests. Thread-safe. */
 public final class MemoryLog implements ReplicatedLog {
-  private final Standing.Electorate voters;
+  private final ProbeReply.Electorate voters;
   private final Replica replica;
   private final Scheduler scheduler;
   private final ReentrantLock lock = new ReentrantLock();
   private volatile long index;
 
   private MemoryLog(String name, Replica replica, Scheduler scheduler) {
-    voters = new Standing.Electorate(1, Set.of(name), Set.of());
+    voters = new ProbeReply.Electorate(1, Set.of(name), Set.of());
     this.replica = replica;
     this.scheduler = scheduler;
   }
@@ -88,8 +88,8 @@ public final class MemoryLog implements ReplicatedLog {
   }
 
   @Override
-  public Standing.Lead lead(long term) {
-    return new Standing.Lead(index, voters);
+  public ProbeReply.Lead lead(long term) {
+    return new ProbeReply.Lead(index, voters);
   }
 
   @Override

@@ -2,12 +2,12 @@ package io.isochron.catalog;
 
 import io.isochron.catalog.state.AdvisoryLock;
 import io.isochron.catalog.state.Age;
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Branch;
 import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Comment;
-import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Reservation;
@@ -64,7 +64,7 @@ public sealed interface Command {
 
   /** Only in a log of format 2: several definitions, each with a delta of its own. */
   record Together(
-      List<As> parts, List<Long> holds, @Nullable Premise premise, @Nullable Command then)
+      List<As> parts, List<Long> holds, @Nullable Precondition precondition, @Nullable Command then)
       implements Command {}
 
   /** Only in a log of format 2: what takes back the {@link Together} that it ends. */
@@ -152,7 +152,7 @@ public sealed interface Command {
    * Takes an open write back to a savepoint. Only the gateway that opened it may.
    *
    * @param tables those that it keeps; a shared write keeps all
-   * @param deeds how many of those from {@link Describe} it keeps
+   * @param events how many of those from {@link Describe} it keeps
    * @param streams those to forget, whether open or closed
    * @param withdrawn what takes their chunks out of the write's sums
    */
@@ -160,7 +160,7 @@ public sealed interface Command {
       long write,
       List<Integer> tables,
       @Nullable String label,
-      int deeds,
+      int events,
       List<Long> streams,
       List<Staged> withdrawn)
       implements Command {}
@@ -232,7 +232,7 @@ public sealed interface Command {
   record IfUnchanged(long since, Map<Integer, Long> shards, Command commit) implements Command {}
 
   /** Says what an open write does beyond changing rows, for the event that its commit will be. */
-  record Describe(long write, Deed deed) implements Command {}
+  record Describe(long write, AuditEvent action) implements Command {}
 
   /** Rolls a write back, with its definitions. Any node may. */
   record Abort(long write) implements Command {}

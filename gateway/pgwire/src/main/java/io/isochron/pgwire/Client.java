@@ -38,6 +38,9 @@ public interface Client {
   /** Sends a warning at once, while a statement is running. Any thread may call it. */
   void warn(IsochronException warning);
 
+  /** A commit is about to be sent. Throws if the connection has been terminated. */
+  default void beginCommit() {}
+
   /** Sends a fatal error and closes the connection. Any thread may call it. */
   void terminate(IsochronException reason);
 

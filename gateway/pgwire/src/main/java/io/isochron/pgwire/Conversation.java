@@ -44,6 +44,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   private final Session session;
   private final Queries queries;
   private final Frames frames;
+  private final CommitDoubt doubt = new CommitDoubt();
   private final ArrayDeque<Object> inbox = new ArrayDeque<>();
   private long inboxBytes;
   private boolean lookedForSync;
@@ -219,8 +220,19 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   }
 
   @Override
+  public void beginCommit() {
+    doubt.beginCommit();
+  }
+
+  /** The client is about to hear that its request has ended. */
+  void answered() {
+    doubt.told();
+    flush();
+  }
+
+  @Override
   public void terminate(IsochronException reason) {
-    Hangups.fatal(channel, new Replies(), reason);
+    Hangups.fatal(channel, new Replies(), doubt.end(reason));
   }
 
   @Override
@@ -389,7 +401,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
     try {
       action.run();
     } catch (IsochronException e) {
-      queries.fail(e);
+      queries.fail(doubt.explain(e));
     } catch (RuntimeException | Error bug) {
       if (metBug) {
         throw bug;

@@ -205,7 +205,7 @@ final class Queries {
       names.closePortals();
     }
     replies.readyForQuery(status);
-    conversation.flush();
+    conversation.answered();
   }
 
   private void query(Message message) {

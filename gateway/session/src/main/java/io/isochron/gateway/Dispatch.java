@@ -29,6 +29,7 @@ import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.read.Queries;
 import io.isochron.gateway.read.Snapshot;
+import io.isochron.gateway.session.OwnDefinitions;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgvalues.CopyOptions;
 import io.isochron.pgwire.Result;
@@ -254,7 +255,8 @@ final class Dispatch {
   }
 
   private CompletableFuture<Result> define(boolean last, Supplier<Result> statement) {
-    return writing(() -> session.definitions().run(statement, last));
+    OwnDefinitions definitions = session.definitions();
+    return writing(() -> last ? definitions.runLast(statement) : definitions.run(statement, false));
   }
 
   /** Runs a part of a write. */

@@ -1,6 +1,7 @@
 package io.isochron.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.isochron.catalog.Command;
@@ -9,6 +10,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** What a client is told of a write, or can learn of it, is what became of it. */
@@ -27,6 +29,62 @@ class OutcomesTest extends GatewayTest {
       sql.run("BEGIN; DELETE FROM # WHERE id = 4 RETURNING write_id(); COMMIT");
       assertThat(sql.rows()).isEqualTo("1," + id + ",10;2,b,20;3,later,31");
     }
+  }
+
+  @Test
+  void aLoneDefinitionThatHoldsNoTableRunsAgainIfTheCatalogGivesUpItsWrite() throws SQLException {
+    // The first command opens the write, the second defines, and the third commits.
+    for (int command = 2; command <= 3; command++) {
+      giveUpWritesBefore(command);
+      one.run("CREATE TAG #");
+      assertThat(two.run("SELECT count(*) > 0 FROM sys.tags WHERE name = '#'")).isEqualTo("t");
+      giveUpWritesBefore(command);
+      one.run("DROP TAG #");
+      assertThat(two.run("SELECT count(*) FROM sys.tags WHERE name = '#'")).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void aDefinitionWhoseWriteIsCancelledWhileItHoldsATableDoesNotRunAgain() throws SQLException {
+    giveUpWritesBefore(2);
+    one.refuses(SqlState.ROLLED_BACK, "DROP TABLE #");
+    assertThat(one.rows()).isEqualTo(UNCHANGED);
+  }
+
+  @Test
+  void aConnectionThatIsEndedDuringItsCommitHearsThatTheOutcomeIsUnknown() throws Exception {
+    String end = "SELECT pg_terminate_backend(" + one.run("SELECT pg_backend_pid()") + ")";
+    one.run("BEGIN; UPSERT INTO # VALUES (3, 'c', 30)");
+    CompletableFuture<String> ended = new CompletableFuture<>();
+    catalogOfOne.intercept(
+        commit -> {
+          catalogOfOne.behave();
+          assertThatNoException().isThrownBy(() -> ended.complete(two.run(end)));
+          return commit;
+        });
+    one.refuses(SqlState.OUTCOME_UNKNOWN, "COMMIT");
+    assertThat(ended.join()).isEqualTo("t");
+    awaitNone("SELECT 1 FROM sys.writes");
+  }
+
+  @Test
+  void aConnectionThatIsEndedAfterItsCommitWasAnsweredIsInNoDoubt() throws SQLException {
+    one.run("UPSERT INTO # VALUES (3, 'c', 30)");
+    one.refuses(SqlState.TERMINATED, "SELECT pg_terminate_backend(pg_backend_pid())");
+  }
+
+  private void giveUpWritesBefore(int command) {
+    AtomicInteger left = new AtomicInteger(command);
+    catalogOfOne.intercept(
+        next -> {
+          if (left.decrementAndGet() == 0) {
+            for (long write : catalogOfOne.state().writes().keySet()) {
+              assertThatNoException()
+                  .isThrownBy(() -> two.run("SELECT cancel_write('" + write + "')"));
+            }
+          }
+          return next;
+        });
   }
 
   @Test

@@ -28,6 +28,17 @@ import org.postgresql.copy.CopyIn;
  */
 class SmallWritesTest extends GatewayTest {
   @Test
+  void everyKindOfSetTakesAListOfColumns() throws SQLException {
+    one.run("UPDATE # SET (name, n) = (n::text, id) WHERE id = 1");
+    one.run(
+        "INSERT INTO # VALUES (2, 'c', 5) ON CONFLICT (id) DO UPDATE SET (n, name) = (#.n + excluded.n, excluded.name) WHERE #.n > 0");
+    assertThat(two.rows()).isEqualTo("1,10,1;2,c,25");
+    one.run(
+        "MERGE INTO # USING (VALUES (2, 7)) v (k, m) ON id = k WHEN MATCHED THEN UPDATE SET (n, name) = ROW (m, 'd')");
+    assertThat(two.rows()).isEqualTo("1,10,1;2,d,7");
+  }
+
+  @Test
   void anUpsertThatFollowsAnotherNeedsNoProofOfFreshness() throws SQLException {
     LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
     boolean didWithout = false;

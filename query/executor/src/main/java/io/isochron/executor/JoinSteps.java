@@ -16,6 +16,7 @@ import io.isochron.executor.scan.KeyFilter;
 import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
 import io.isochron.executor.scan.WantedKeys;
+import io.isochron.executor.value.ValueOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,11 @@ final class JoinSteps {
   private static final int FEW_FILTERED_ROWS = 500_000;
 
   private static final long FEW_BYTES = 16 << 20;
+
+  /** Up to so many make a coarser filter, for a scan that has some times their rows. */
+  private static final int MANY_FILTERED_ROWS = 2_000_000;
+
+  private static final int LEAST_RATIO = 8;
 
   /**
    * One input.
@@ -149,7 +155,10 @@ final class JoinSteps {
    */
   private Parts join(Lookahead[] inputs, Run run, Task task) {
     boolean isFiltered =
-        filterByOther(1 - first, inputs, run, task) || filterByOther(first, inputs, run, task);
+        filterByOther(1 - first, inputs, run, task)
+            || filterByOther(first, inputs, run, task)
+            || filterByMany(1 - first, inputs, run, task)
+            || filterByMany(first, inputs, run, task);
     if (isFiltered
         || sharedShards == 1
         || isAtMost(inputs[first], FEW_ROWS)
@@ -171,7 +180,8 @@ final class JoinSteps {
   private boolean filterByOther(int target, Lookahead[] inputs, Run run, Task task) {
     Side side = sides.get(target);
     Lookahead other = inputs[1 - target];
-    if (side.filterable.isEmpty() || !isAtMost(other, sides.get(1 - target).fewRows)) {
+    int few = Math.min(sides.get(1 - target).fewRows, 16 * task.sizes().fewRows());
+    if (side.filterable.isEmpty() || !isAtMost(other, few)) {
       return false;
     }
     task.admit(other.weight());
@@ -182,9 +192,55 @@ final class JoinSteps {
       filtered =
           KeyFilter.push(filtered, side.keys.get(i), new WantedKeys(otherKey.type(), values));
     }
-    Step step = Steps.of(filtered);
+    replace(inputs, target, Steps.of(filtered), run, task);
+    return true;
+  }
+
+  /** As {@link #filterByOther}, where the other input is not small, but far smaller than a scan. */
+  private boolean filterByMany(int target, Lookahead[] inputs, Run run, Task task) {
+    Side side = sides.get(target);
+    Side otherSide = sides.get(1 - target);
+    Lookahead other = inputs[1 - target];
+    Pipeline scan = Pipeline.of(side.plan);
+    if (scan == null
+        || sharedShards > 1
+        || side.filterable.isEmpty()
+        || otherSide.fewRows == FEW_ROWS
+        || isAtMost(inputs[target], task.sizes().fewRows())) {
+      return false;
+    }
+    Expr key = side.keys.get(side.filterable.getFirst());
+    Expr otherKey = otherSide.keys.get(side.filterable.getFirst());
+    if (!ValueOrder.sortsAsStored(key.type())
+        || !other.isAtMost(
+            Math.min(MANY_FILTERED_ROWS, estimate(scan, run) / LEAST_RATIO), Long.MAX_VALUE)) {
+      return false;
+    }
+    task.admit(other.weight());
+    RowCursor values = other.peek().map(run.evaluators().projection(List.of(otherKey)));
+    replace(
+        inputs,
+        target,
+        Steps.of(KeyFilter.pushMany(side.plan, key, values, (int) other.rows())),
+        run,
+        task);
+    return true;
+  }
+
+  /** A row that fails in a sample might never be reached. */
+  private static long estimate(Pipeline scan, Run run) {
+    try {
+      return (long) run.statistics().rows(scan);
+    } catch (IsochronException e) {
+      if (!RowErrors.mayQuoteValue(e)) {
+        throw e;
+      }
+      return 0;
+    }
+  }
+
+  private static void replace(Lookahead[] inputs, int target, Step step, Run run, Task task) {
     inputs[target].close();
     inputs[target] = Steps.lookahead(run, task, step);
-    return true;
   }
 }

@@ -17,6 +17,7 @@ import io.isochron.executor.plan.Types;
 import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +118,13 @@ public final class LightQuery {
   /** What a run will read, at a delta that is yet to be chosen; null if it needs a scan. */
   public @Nullable Input input(QueryContext context) {
     Evaluators evaluators =
-        new Run(context, Resources.NONE, null, MemoryBudget.unlimited().hold("")).evaluators();
+        new Run(
+                context,
+                Resources.NONE,
+                null,
+                MemoryBudget.unlimited().hold(""),
+                new SharedResults(Set.of()))
+            .evaluators();
     FewRows rows = read.fewRows(evaluators);
     return rows == null ? null : new Input(rows, read.arguments(evaluators));
   }

@@ -9,6 +9,7 @@ import io.isochron.executor.plan.Plan;
 import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.RowCursor;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,19 +17,21 @@ import org.jspecify.annotations.Nullable;
 public final class Query {
   private final List<DataType> types;
   private final Step root;
+  private final Set<Plan> repeated;
 
-  private Query(List<DataType> types, Step root) {
-    this.types = types;
+  private Query(Plan plan, Step root) {
+    types = plan.types();
+    repeated = RepeatedPlans.of(plan);
     this.root = root;
   }
 
   public static Query prepare(Plan plan) {
-    return new Query(plan.types(), Steps.of(plan));
+    return new Query(plan, Steps.of(plan));
   }
 
   /** The query of another gateway's slice. A partial one gives states, whatever its types say. */
   public static Query prepare(Slice slice) {
-    return new Query(slice.plan().types(), Slices.step(slice.plan(), slice.isPartial()));
+    return new Query(slice.plan(), Slices.step(slice.plan(), slice.isPartial()));
   }
 
   public List<DataType> types() {
@@ -45,7 +48,9 @@ public final class Query {
 
   private RowCursor run(QueryContext context, Resources resources, @Nullable Trace trace) {
     Hold hold = context.memory().hold("a query's sorts, groups and joins");
-    RowCursor rows = Cursors.lazy(() -> new Run(context, resources, trace, hold).open(root));
+    SharedResults shared = new SharedResults(repeated);
+    RowCursor rows =
+        Cursors.lazy(() -> new Run(context, resources, trace, hold, shared).open(root));
     RowCursor timed =
         () -> {
           resources.setIdle(false);
@@ -55,7 +60,11 @@ public final class Query {
             resources.setIdle(true);
           }
         };
-    return timed.onClose(rows::close).onClose(resources::close).onClose(hold::close);
+    return timed
+        .onClose(rows::close)
+        .onClose(shared::close)
+        .onClose(resources::close)
+        .onClose(hold::close);
   }
 
   /** Runs the query, drops its rows, and gives the lines of EXPLAIN ANALYZE. */

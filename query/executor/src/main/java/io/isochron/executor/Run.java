@@ -59,6 +59,7 @@ final class Run extends Worker {
   private final Map<Integer, Spool> workTables;
   private final @Nullable Trace trace;
   private final Slices slices;
+  private final SharedResults shared;
 
   /** The constants that forks may ask for, and that are yet to be computed. */
   private final Deque<Expr> pending = new ArrayDeque<>(0);
@@ -66,12 +67,18 @@ final class Run extends Worker {
   /** For each of those that has been, what gives its value or throws its error. */
   private final Map<Expr, Supplier<Vector>> prepared = new ConcurrentHashMap<>(0);
 
-  Run(QueryContext context, Resources resources, @Nullable Trace trace, Hold hold) {
+  Run(
+      QueryContext context,
+      Resources resources,
+      @Nullable Trace trace,
+      Hold hold,
+      SharedResults shared) {
     super(
         resources,
         new Memory(context.memoryLimit(), hold),
         new Memory(context.bufferLimit(), hold));
     this.trace = trace;
+    this.shared = shared;
     this.context = context;
     sessionValues = new HashMap<>();
     subqueries = new IdentityHashMap<>(0);
@@ -84,6 +91,7 @@ final class Run extends Worker {
     super(parent.resources(), parent.memory(), parent.buffers());
     context = parent.context;
     trace = parent.trace;
+    shared = parent.shared;
     slices = new Slices(outerValues.isEmpty() && workTables.isEmpty());
     sessionValues = parent.sessionValues;
     subqueries = parent.subqueries;
@@ -93,6 +101,10 @@ final class Run extends Worker {
 
   QueryContext context() {
     return context;
+  }
+
+  SharedResults shared() {
+    return shared;
   }
 
   Slices slices() {

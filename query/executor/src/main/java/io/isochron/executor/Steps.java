@@ -72,7 +72,7 @@ final class Steps {
                     run.evaluators().projection(List.of(repeat.times())),
                     run.context()::checkCancelled));
       }
-      case Plan.Aggregate aggregate -> AggregateSteps.of(aggregate);
+      case Plan.Aggregate aggregate -> SharedResults.step(plan, AggregateSteps.of(aggregate));
       case Plan.Sort sort -> OrderedSteps.of(sort, null);
       case Plan.Limit limit -> OrderedSteps.of(limit);
       case Plan.Join join -> JoinSteps.of(join);
@@ -95,11 +95,13 @@ final class Steps {
       }
       case Plan.WorkTable table ->
           new Step("Work table", List.of(), run -> run.workTable(table.id()).readParts(run));
-      case Plan.SetOperation operation -> setOperation(operation);
+      case Plan.SetOperation operation -> SharedResults.step(plan, setOperation(operation));
       case Plan.Window window -> {
         Windows windows = new Windows(window);
         Step input = withColumns(window.input(), windows.inputs());
-        yield new Step("Window", List.of(input), run -> windows.run(run, run.wholeInput(input)));
+        yield SharedResults.step(
+            plan,
+            new Step("Window", List.of(input), run -> windows.run(run, run.wholeInput(input))));
       }
     };
   }

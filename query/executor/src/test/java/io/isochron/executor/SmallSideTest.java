@@ -16,6 +16,7 @@ import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.fragment.Pages;
+import io.isochron.executor.operator.Series;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
@@ -131,6 +132,15 @@ class SmallSideTest {
                 .mapToObj(i -> i % 50_000 + "|3|" + i)
                 .sorted()
                 .toList());
+  }
+
+  @Test
+  void aLargeKeyTableThatHasJustGrownTakesUnderFortyOneBytesAKey() {
+    KeyTable keys = new KeyTable(List.of(DataType.BIGINT));
+    Series.ofNumbers(1, 2_100_000, 1)
+        .drain(rows -> assertThat(keys.add(rows)).endsWith(keys.size() - 1));
+    assertThat(keys.size()).isEqualTo(2_100_000);
+    assertThat(keys.byteSize()).isLessThan(41L * keys.size());
   }
 
   @Test

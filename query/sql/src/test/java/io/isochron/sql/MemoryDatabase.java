@@ -133,6 +133,16 @@ final class MemoryDatabase implements Tables, QueryContext {
     }
   }
 
+  /** The lines of EXPLAIN ANALYZE. */
+  List<String> analyze(Mode other, String sql) {
+    mode = other;
+    try {
+      return Query.prepare(((Planned.Select) plan(sql)).plan()).analyze(this, () -> 0);
+    } finally {
+      mode = Mode.USUAL;
+    }
+  }
+
   Planned plan(String sql, DataType... declared) {
     return Planner.plan(
         (Statement.Plannable) Statements.parse(sql).getFirst(),

@@ -60,6 +60,15 @@ final class RandomQueries {
       String operator = any("union", "union all", "union all", "intersect", "except", "except all");
       return "(%s) %s (%s)".formatted(query(outer, depth - 1), operator, query(outer, depth - 1));
     }
+    if (depth > 0 && chance(1, 12)) {
+      String uses =
+          any(
+              "select x.k, y.a, x.b from w x %s w y on x.%s = y.%s"
+                  .formatted(any("join", "left join", "full join"), any("k", "a"), any("k", "b")),
+              "select * from w union all select * from w where " + any("k", "a", "b") + " > 1",
+              "select * from w where a >= (select min(a) from w) or b in (select k from w)");
+      return "with w as (%s) %s".formatted(query(outer, depth - 1), uses);
+    }
     List<String> own = new ArrayList<>();
     String source = " from " + from(own, outer, depth) + where(own, outer, depth);
     List<String> values = own;
@@ -75,8 +84,14 @@ final class RandomQueries {
                     any(own), value(own, List.of(), depth), condition(own, List.of(), depth));
         values = List.of(key, key, sum, aggregate(own));
       }
+      String sets = key;
+      if (chance(1, 3)) {
+        String other = any(own);
+        values = List.of(key, other, values.get(2), values.get(3));
+        sets = any("rollup (%s, %s)", "cube (%s, %s)", "%s, rollup (%s)").formatted(key, other);
+      }
       ending =
-          " group by " + key + (chance(1, 2) ? " having " + condition(values, List.of(), 0) : "");
+          " group by " + sets + (chance(1, 2) ? " having " + condition(values, List.of(), 0) : "");
     }
     int inner = ending.isEmpty() ? depth - 1 : 0;
     String last =

@@ -14,3 +14,7 @@ delete from stock where item = 'b'
 delete from stock where item in ('c', 'absent', 'much too long')
 delete from stock s where s.count not in (select b from t where b is not null)
 delete from stock
+insert into stock (item, count) values ('pair', 3), ('pairs', 4)
+update stock set (count, price) = (price, count)  where item like 'pair%'
+update stock set note = 'a', (price, "since") = row (default, coalesce(null, date '2027-01-02')), (count) = row ((select max(id) from u) + 1) where item = 'pair'
+update stock s set (count, note) = (u.a, case when u.a in (1, 10) then 'ten' end) from u where u.id = 1 and item = 'pairs'

@@ -136,3 +136,9 @@ select width_bucket(1.0, 2, 2, 3)
 select power(-2.0, 0.5)
 select (select label from t where t.a = u.a) from u
 select (select 12 / (id - 3) from t where t.id = u.id) from u
+update stock set (count, note) = (1, 'x', 2)
+update stock set (count, note, price) = (1, 'x')
+update stock set (count, count) = (1, 2)
+update stock set (count, nothing) = (1, 2)
+update stock set (count) = (1)
+update stock set () = (1)

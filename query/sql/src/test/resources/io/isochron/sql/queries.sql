@@ -305,3 +305,16 @@ select id, case when a <> 20 then (select label from t where t.a = u.a) end, (se
 select i, sum(v) over w, round(avg(v) over w, 6), count(v) over w, min(v::text) over w, max(v) filter (where i % 4 = 0) over w, sum(i::float8) over w, length(string_agg('x', '') over w) from (select i, round(nullif(i * 37 % 101, 5) / 8.0, i % 3) v from generate_series(1, 260) g (i)) s window w as (partition by i % 2 order by i rows between 40 preceding and 3 preceding)
 select i, sum(i) over (order by i * i / 90 range between 50 preceding and 20 following), min(i * 7 % 53) over (order by i rows between 5 following and 45 following), count(*) over (order by nullif(i / 40, 2) desc range between 1 following and 2 following) from generate_series(1, 200) g (i)
 select n, min(case when n < 45 then n end) over (order by n rows between current row and unbounded following) from generate_series(1, 50) n
+select status, b, count(*), count(a), sum(a), sum(id), sum(value), avg(a), avg(id), avg(value), min(label), max(value), bool_and(a > 5), grouping(status, b) from t group by cube (status, b)
+select a % 2, b, sum(value / 3), avg(value / 3), count(*) filter (where id > 2) from t group by rollup (a % 2, b)
+select status, avg(x), sum(x), min(x), sum(x) filter (where b > 1) from (select status, b, value / 7 x from t) q group by rollup (status)
+select status, count(*), sum(a), avg(value), max(label) from t where id > 99 group by rollup (status)
+select id, label, b, sum(a) from t group by id, rollup (b) having b is null or sum(a) > 5
+select a, sum(delta), avg(delta) from u group by rollup (a)
+with w as (select status, sum(value) s from t group by 1) select x.status, y.s from w x join w y on x.s < y.s where y.s > (select avg(s) from w)
+with w as (select sum(100 / (a - 5)) s from t) select case when id > 9 then (select s from w) + (select s + 1 from w) end from u
+select id, (with w as (select b, count(*) n from t where t.a < u.a group by 1) select sum(x.n * y.n) from w x, w y) from u
+select q.a, u.id from (select a from t union all select a from v union all select null) q join u using (a) where u.id < 3
+select q.a, u.id from (select a from t union all select a from v) q right join u using (a) where u.id < 4
+select id from t where a in (-7, 5, 6) or b not in (1, 2) or id in (-9223372036854775808, 9223372036854775807)
+select x, x in (9223372036854775806, 9223372036854775807), x in (-1, 0, 1) from (values (-9223372036854775808), (9223372036854775807), (0), (null)) q (x)

@@ -24,7 +24,7 @@ select at at time zone interval '2 hours' from u
 select timezone(interval '2 hours', at::timestamp) from u
 select (array[1])[1:2]
 select array[array[1]]
-update stock set (count, note) = (1, 'x')
+update stock set (count, note) = (select 1, 'x')
 declare c scroll cursor for select 1
 set transaction isolation level serializable
 create table x (a interval primary key)

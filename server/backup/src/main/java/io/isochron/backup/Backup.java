@@ -215,12 +215,17 @@ public final class Backup {
     Table table = now.tables().get(then.id());
     if (table == null || table.floor() > state.lastDelta()) {
       throw cannotResume(
+          SqlState.HISTORY_GONE,
           "\"%s\" has since been purged, or truncated past its delta".formatted(then.name()));
     }
   }
 
   private static IsochronException cannotResume(String reason) {
-    return SqlState.BAD_CONFIGURATION.error(
+    return cannotResume(SqlState.BAD_CONFIGURATION, reason);
+  }
+
+  private static IsochronException cannotResume(SqlState kind, String reason) {
+    return kind.error(
         "the backup cannot resume, since %s; take a new one, in an empty place".formatted(reason));
   }
 

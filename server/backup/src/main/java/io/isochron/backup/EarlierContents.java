@@ -55,7 +55,7 @@ final class EarlierContents {
     for (Contents.Blob blob : whole.events().reversed()) {
       for (EventRecord event : place.events(blob).reversed()) {
         if (event.latestDelta() > delta) {
-          requireNoDefinition(event.deed().kind(), event.latestDelta());
+          requireNoDefinition(event.action().kind(), event.latestDelta());
           lastEvent = event.number() - 1;
         }
       }

@@ -54,7 +54,7 @@ public final class IncrementalBackup {
     NavigableMap<Integer, BackupLocation> chains = Chain.allIn(root);
     BackupLocation newest = chains.lastEntry().getValue();
     if (Chain.isUnfinished(newest)) {
-      return begin(newest);
+      return beginOrResume(newest, chains.lastKey() + 1);
     }
     Chain chain = null;
     List<IncrementFile> way;
@@ -69,6 +69,20 @@ public final class IncrementalBackup {
       return extend(chain, chain.tipOf(way));
     } catch (IsochronException e) {
       return beginAgain(SqlState.HISTORY_GONE, e, chain, chains.lastKey() + 1);
+    }
+  }
+
+  /** Even the end of a temporary table can keep a whole backup from resuming. */
+  private Result beginOrResume(BackupLocation place, int nextChain) {
+    Receipts.Start start = place.start().orElse(null);
+    try {
+      return begin(place);
+    } catch (IsochronException e) {
+      if (start == null || e.state() != SqlState.HISTORY_GONE) {
+        throw e;
+      }
+      changeConsumer(start.state(), new ConsumerChange.Drop());
+      return beginAgain(SqlState.HISTORY_GONE, e, null, nextChain);
     }
   }
 

@@ -21,9 +21,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole backup and the increments that lead from it to one delta, all of which have been read and
@@ -44,15 +46,23 @@ public final class RestorePoint {
   private final Chain chain;
   private final Contents whole;
   private final long delta;
+
+  /** The original has given out at least this number. A later chain shows that it went on. */
+  private final long highestTaken;
+
   private List<IncrementFile> way = List.of();
   private int version;
+
+  /** The cluster that this run forms, or has replayed into. */
+  private @Nullable UUID ownCluster;
+
   private boolean isHeld;
   private boolean lacksPurgedTable;
 
   /** The last delta that a place holds, with all that followed it. */
   public static RestorePoint latestIn(BackupLocation root) {
     Chain chain = new Chain(finishedIn(root).getFirst());
-    return new RestorePoint(chain, chain.end().delta(), chain.end()::equals);
+    return new RestorePoint(root, chain, chain.end().delta(), chain.end()::equals);
   }
 
   /** A delta as the first backup to reach it has it, so damage to a later one does not matter. */
@@ -63,7 +73,7 @@ public final class RestorePoint {
       try {
         Chain chain = new Chain(place);
         if (chain.start().delta() <= delta && delta <= chain.end().delta()) {
-          return new RestorePoint(chain, delta, offset -> offset.delta() >= delta);
+          return new RestorePoint(root, chain, delta, offset -> offset.delta() >= delta);
         }
         chains.addFirst(chain);
       } catch (IsochronException e) {
@@ -74,7 +84,7 @@ public final class RestorePoint {
     for (Chain chain : chains) {
       try {
         if (delta < chain.start().delta()) {
-          return new RestorePoint(chain, delta, _ -> true);
+          return new RestorePoint(root, chain, delta, _ -> true);
         }
       } catch (IsochronException e) {
         reason = reason.isEmpty() ? ", since " + e.getMessage() : reason;
@@ -100,7 +110,10 @@ public final class RestorePoint {
     return finished.isEmpty() ? List.of(root) : finished;
   }
 
-  private RestorePoint(Chain chain, long delta, Predicate<Offset> isWanted) {
+  private RestorePoint(BackupLocation root, Chain chain, long delta, Predicate<Offset> isWanted) {
+    boolean isNewest =
+        Chain.allIn(root).lastEntry().getValue().toString().equals(chain.place().toString());
+    highestTaken = chain.end().delta() + (isNewest ? 0 : 1);
     this.chain = chain;
     this.delta = delta;
     whole =
@@ -166,15 +179,18 @@ public final class RestorePoint {
 
   /** What forms the cluster. {@link #finish} must follow. */
   public Restore restore(ClusterConfig config) {
-    return new Restore(
-        chain.place(),
-        whole,
-        delta,
-        config,
-        state ->
-            way.isEmpty()
-                ? Restore.skipping(state, chain.end().delta())
-                : Sites.following(state, chain.start()));
+    Restore restore =
+        new Restore(
+            chain.place(),
+            whole,
+            delta,
+            config,
+            state ->
+                way.isEmpty()
+                    ? Restore.skipping(state, highestTaken)
+                    : Sites.following(state, chain.start()));
+    ownCluster = restore.clusterId();
+    return restore;
   }
 
   /** Replays the increments that the cluster lacks, and lets it take writes. It may be repeated. */
@@ -188,6 +204,10 @@ public final class RestorePoint {
       calls.awaitCatalog();
       CatalogState state = Backup.latest(calls);
       Site.Upstream upstream = state.site().upstream();
+      // It may have gone on by itself, to drop the backup's temporary tables.
+      if (upstream == null && state.clusterId().equals(ownCluster)) {
+        return;
+      }
       if (upstream == null ? state.lastDelta() != delta : state.lastDelta() > delta) {
         throw SqlState.BAD_CONFIGURATION.error(
             "an earlier run has restored this cluster to delta %d; restore delta %d into new folders"
@@ -196,6 +216,7 @@ public final class RestorePoint {
       if (upstream == null) {
         return;
       }
+      ownCluster = state.clusterId();
       if (state.lastDelta() > reached) {
         reached = state.lastDelta();
         deadline = operator.scheduler().deadline(PATIENCE);
@@ -235,7 +256,7 @@ public final class RestorePoint {
     }
     var promote =
         new SiteCommand.Promote(
-            SiteCommand.Promote.Kind.RESTORE, Restore.firstOwnDelta(state, chain.end().delta()));
+            SiteCommand.Promote.Kind.RESTORE, Restore.firstOwnDelta(state, highestTaken));
     operator.ask(OperatorMethods.SUBMIT, new Command.OfSite(promote));
   }
 }

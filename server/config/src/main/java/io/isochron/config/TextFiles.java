@@ -80,6 +80,17 @@ public final class TextFiles {
     }
   }
 
+  /** Empties a folder, if there is one. It stays, since it may be a link or a mount point. */
+  public static void deleteContents(Path folder) {
+    if (Files.exists(folder)) {
+      try (Stream<Path> entries = Files.list(folder)) {
+        entries.filter(it -> !it.endsWith("lost+found")).forEach(TextFiles::deleteTree);
+      } catch (IOException e) {
+        throw failure("empty", folder, e);
+      }
+    }
+  }
+
   /** What to tell the user about a file that could not be used. */
   public static IsochronException failure(String verb, Path file, Exception cause) {
     String reason =

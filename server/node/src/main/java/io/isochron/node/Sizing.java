@@ -39,6 +39,9 @@ public record Sizing(
   /** ZGC needs room to spare while it collects, and so small a heap has none beside large rows. */
   private static final long SMALL_HEAP_BYTES = 256 * MIB;
 
+  /** Under this, ZGC's half-empty pages fill a heap, and threads wait for it until it runs out. */
+  private static final long LEAST_ZGC_HEAP_BYTES = 180 * MIB;
+
   private static final long MOST_CATALOG_BYTES = 1024 * MIB;
 
   /** A collector fills whatever heap it gets, so more than this only takes from the page cache. */
@@ -225,8 +228,9 @@ public record Sizing(
       // Hundreds of optimizing compilers and concurrent collectors would leave no core for work.
       options.addAll(
           List.of("-XX:-UseZGC", "-XX:+UseSerialGC", "-Xms32m", "-XX:TieredStopAtLevel=1"));
-    } else if (heapBytes <= SMALL_HEAP_BYTES && engineBytes < heapBytes) {
-      // A memory node, whose rows outweigh its heap, keeps the collector with the shortest pauses.
+    } else if (heapBytes < LEAST_ZGC_HEAP_BYTES
+        || (heapBytes <= SMALL_HEAP_BYTES && engineBytes < heapBytes)) {
+      // A memory node, whose rows outweigh its heap, keeps the shortest pauses if it can.
       options.addAll(List.of("-XX:-UseZGC", "-XX:+UseG1GC"));
     }
 

@@ -188,6 +188,7 @@ public final class Wiring {
       vitals = new MemberVitals(catalog, scheduler, member::isLeader);
     } else if (node.role().equals(Node.GATEWAY)) {
       vitals = startGateway(catalog, peers, health, disk);
+      scheduler.collectAfterWrites(() -> hasLongWrite(catalog));
     } else {
       vitals = startHost(catalog, peers, disk);
     }
@@ -239,11 +240,12 @@ public final class Wiring {
     return listed;
   }
 
+  private static boolean hasLongWrite(Catalog catalog) {
+    return catalog.state().writes().values().stream().anyMatch(write -> !write.brief());
+  }
+
   private void rehearse(Disk disk, Catalog catalog) {
-    BooleanSupplier hasRealWork =
-        () ->
-            scheduler.hasBulkWork()
-                || catalog.state().writes().values().stream().anyMatch(write -> !write.brief());
+    BooleanSupplier hasRealWork = () -> scheduler.hasBulkWork() || hasLongWrite(catalog);
     LOG.info("Rehearsing point reads on a scratch cluster inside this process");
     Futures.when(
         scheduler.forRequests().spawn(() -> Rehearsal.run(disk, Rehearsal.WRITES, hasRealWork)),

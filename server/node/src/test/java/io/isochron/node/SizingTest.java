@@ -3,6 +3,7 @@ package io.isochron.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.config.ClusterConfig;
+import io.isochron.config.NodeConfig;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -10,6 +11,15 @@ import org.junit.jupiter.api.Test;
 class SizingTest {
   private static final long GIB = 1 << 30;
   private final ClusterConfig config = ClusterConfig.local(7000, Map.of());
+
+  @Test
+  void aMemoryNodeKeepsZgcOnlyIfItsHeapHasRoomForIt() {
+    NodeConfig node = config.node("memory-1");
+    assertThat(Sizing.of(config, node.withMemoryMb(320), 24 * GIB, 8, false).jvmOptions())
+        .contains("-XX:+UseG1GC");
+    assertThat(Sizing.of(config, node.withMemoryMb(500), 24 * GIB, 8, false).jvmOptions())
+        .doesNotContain("-XX:+UseG1GC");
+  }
 
   @Test
   void theDefaultClusterFitsASmallMachine() {

@@ -15,6 +15,7 @@ import io.isochron.engine.Scan;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -48,6 +49,15 @@ public final class ColdReader {
   /** A reader of the same store that keeps no index. */
   public ColdReader uncached() {
     return new ColdReader(store);
+  }
+
+  public boolean hasIndexes() {
+    return !indexes.isEmpty();
+  }
+
+  /** Lets go of the indexes and listings of the files with other names. */
+  public void keepOnly(Predicate<String> names) {
+    indexes.keepOnly(names);
   }
 
   /**
@@ -203,7 +213,12 @@ public final class ColdReader {
       for (int row = stored.lowerBound(key);
           row < stored.size() && stored.compare(row, key) == 0;
           row++) {
-        if (from.get(row) <= delta && delta < to.get(row)) {
+        if (delta < from.get(row) || to.get(row) <= delta) {
+          continue;
+        }
+        if (wanted.length == 1) {
+          rows[place] = StoredRow.of(from.get(row), reader.readValues(group, row), 0);
+        } else {
           values = values != null ? values : reader.read(group, reader.valueIds(), 0);
           rows[place] = StoredRow.of(from.get(row), values, row);
         }

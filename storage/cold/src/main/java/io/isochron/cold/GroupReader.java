@@ -71,12 +71,10 @@ final class GroupReader {
                         : Arrays.binarySearch(ids, index.fields().get(place).id()) >= 0)
             .toArray();
     SortedMap<Integer, Vector> columns = new TreeMap<>();
-    // Its tables take more than a small group does, so an open reader keeps none.
-    ZstdDecompressor zstd = ZstdDecompressor.create();
+    Pages pages = new Pages(group, places, aheadBytes);
     List<Vector> keyColumns = new ArrayList<>();
     for (int place : places) {
-      Vector values =
-          page(zstd, group, place, group.pages().get(places[places.length - 1]).end() + aheadBytes);
+      Vector values = PlainPages.read(index.fields().get(place), group.rows(), pages.plain(place));
       if (isInKey(place)) {
         keyColumns.add(values);
       } else if (!values.isAllNull()) {
@@ -86,8 +84,27 @@ final class GroupReader {
     if (withKey) {
       columns.put(ColumnIds.KEY, keyCodec.encode(keyColumns.toArray(Vector[]::new)));
     }
+    return batchOf(group.rows(), columns);
+  }
+
+  /** The columns outside the key of one row of a group. One that is NULL is left out. */
+  Batch readValues(FileIndex.Group group, int row) {
+    int[] places = IntStream.range(index.firstValuePlace(), index.fields().size()).toArray();
+    Pages pages = new Pages(group, places, 0);
+    SortedMap<Integer, Vector> columns = new TreeMap<>();
+    for (int place : places) {
+      Field field = index.fields().get(place);
+      Vector value = PlainPages.readRow(field, group.rows(), pages.plain(place), row);
+      if (!value.isAllNull()) {
+        columns.put(field.id(), value);
+      }
+    }
+    return batchOf(1, columns);
+  }
+
+  private static Batch batchOf(int rows, SortedMap<Integer, Vector> columns) {
     return new Batch(
-        group.rows(),
+        rows,
         columns.keySet().stream().mapToInt(id -> id).toArray(),
         columns.values().toArray(Vector[]::new));
   }
@@ -96,10 +113,28 @@ final class GroupReader {
     return place >= Field.FIRST_KEY_PLACE && place < index.firstValuePlace();
   }
 
-  private Vector page(ZstdDecompressor zstd, FileIndex.Group group, int place, int aheadTo) {
-    ByteSource packed = extents.read(group.pages().get(place), aheadTo);
-    byte[] plain = new byte[group.plainBytes()[place]];
-    zstd.decompress(packed.array(), packed.position(), packed.remaining(), plain, 0, plain.length);
-    return PlainPages.read(index.fields().get(place), group.rows(), plain);
+  /** Decompresses some pages of a group, one after another, into the same buffer. */
+  private final class Pages {
+    /** Its tables take more than a small group does, so an open reader keeps none. */
+    private final ZstdDecompressor zstd = ZstdDecompressor.create();
+
+    private final FileIndex.Group group;
+    private final byte[] buffer;
+    private final int aheadTo;
+
+    Pages(FileIndex.Group group, int[] places, int aheadBytes) {
+      this.group = group;
+      buffer = new byte[IntStream.of(places).map(at -> group.plainBytes()[at]).max().orElse(0)];
+      aheadTo =
+          places.length == 0 ? 0 : group.pages().get(places[places.length - 1]).end() + aheadBytes;
+    }
+
+    /** A page's body, which is valid until the next call. */
+    ByteSource plain(int place) {
+      ByteSource packed = extents.read(group.pages().get(place), aheadTo);
+      int length = group.plainBytes()[place];
+      zstd.decompress(packed.array(), packed.position(), packed.remaining(), buffer, 0, length);
+      return new ByteSource(buffer, 0, length);
+    }
   }
 }

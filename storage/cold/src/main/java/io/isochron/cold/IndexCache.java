@@ -3,7 +3,9 @@ package io.isochron.cold;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.MemoryBudget.Need;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -32,6 +34,27 @@ final class IndexCache {
     T index = read.get();
     add(name, new Entry(index, heapBytes.applyAsLong(index)));
     return index;
+  }
+
+  synchronized boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  /** Drops what was read under other names. Reads do not wait while the names are tested. */
+  void keepOnly(Predicate<String> wanted) {
+    List<String> names;
+    synchronized (this) {
+      names = List.copyOf(entries.keySet());
+    }
+    names.stream().filter(wanted.negate()).forEach(this::remove);
+  }
+
+  private synchronized void remove(String name) {
+    Entry entry = entries.remove(name);
+    if (entry != null) {
+      bytes -= entry.heapBytes;
+      memory.set(bytes);
+    }
   }
 
   private synchronized void add(String name, Entry entry) {

@@ -1,6 +1,7 @@
 package io.isochron.cold;
 
 import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
@@ -34,14 +35,11 @@ final class PlainPages {
   }
 
   /** Reads what {@link #write} wrote, from bytes that have passed their checksum. */
-  static Vector read(Field field, int rows, byte[] page) {
-    ByteSource in = new ByteSource(page);
+  static Vector read(Field field, int rows, ByteSource in) {
     if (field.required()) {
       return readValues(field, rows, in);
     }
-    in.skip(Integer.BYTES);
-    int levels = in.skip((int) (in.readUnsigned() >>> 1));
-    BitSet present = BitSet.valueOf(ByteBuffer.wrap(page, levels, Math.ceilDiv(rows, Byte.SIZE)));
+    BitSet present = readLevels(rows, in);
     Vector values = readValues(field, present.cardinality(), in);
     if (values.size() == rows) {
       return values;
@@ -55,6 +53,37 @@ final class PlainPages {
       all.appendNulls((next < 0 ? rows : next) - all.size());
     }
     return all;
+  }
+
+  /** The same for one of the rows. */
+  static Vector readRow(Field field, int rows, ByteSource in, int row) {
+    int before = row;
+    if (!field.required()) {
+      BitSet present = readLevels(rows, in);
+      if (!present.get(row)) {
+        Vector none = ColumnIds.newVector(field.id(), 1);
+        none.appendNull();
+        return none;
+      }
+      before = present.get(0, row).cardinality();
+    }
+    if (field.form() == Field.Form.BITS) {
+      return readValues(field, before + 1, in).select(new int[] {before}, 1);
+    }
+    if (field.form() == Field.Form.SIZED) {
+      for (int i = 0; i < before; i++) {
+        in.skip(in.readInt());
+      }
+    } else {
+      in.skip(field.type().holdsBytes() ? WIDE * before : longBytes(field.form(), before));
+    }
+    return readValues(field, 1, in);
+  }
+
+  private static BitSet readLevels(int rows, ByteSource in) {
+    in.skip(Integer.BYTES);
+    int levels = in.skip((int) (in.readUnsigned() >>> 1));
+    return BitSet.valueOf(ByteBuffer.wrap(in.array(), levels, Math.ceilDiv(rows, Byte.SIZE)));
   }
 
   /** One bit-packed run of the RLE hybrid encoding, after its length. */
@@ -143,7 +172,7 @@ final class PlainPages {
   }
 
   private static BytesVector readStrings(Field field, int count, ByteSource in) {
-    BytesVector strings = new BytesVector(count, in.remaining());
+    BytesVector strings = new BytesVector(count, count == 1 ? 0 : in.remaining());
     boolean sized = field.form() == Field.Form.SIZED;
     for (int i = 0; i < count; i++) {
       int length = sized ? in.readInt() : WIDE;

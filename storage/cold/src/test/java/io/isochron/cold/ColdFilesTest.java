@@ -23,6 +23,7 @@ import io.isochron.core.schema.Schema;
 import io.isochron.engine.Scan;
 import io.isochron.testkit.sim.SimDisk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -277,6 +278,26 @@ class ColdFilesTest {
                   .isEqualTo(line(StoredRow.of(delta, versions, row)));
               assertThat(lookUp(reader, files, delta + 1, key).exists()).isFalse();
             });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 9, 300})
+  void aLookupOfOneKeyOrOfManyGivesEveryRowAsItWent(int rows) {
+    Batch versions = versions(rows, 1, rows);
+    versions =
+        versions
+            .with(ColumnIds.SYS_FROM, LongVector.filled(1, rows))
+            .with(ColumnIds.SYS_TO, LongVector.filled(2, rows));
+    List<ColdFile> files = write(versions, ColdWriter.FILE_BYTES);
+    ColdReader reader = new ColdReader(store, new MemoryBudget(1 << 24));
+    StoredRow[] together = new StoredRow[rows];
+    Arrays.fill(together, StoredRow.ABSENT);
+    reader.lookUp(files, 1, versions.keys(), together);
+    for (int row = 0; row < rows; row++) {
+      assertThat(line(lookUp(reader, files, 1, versions.keys().get(row))))
+          .isEqualTo(line(StoredRow.of(1, versions, row)))
+          .isEqualTo(line(together[row]));
+    }
   }
 
   @Test

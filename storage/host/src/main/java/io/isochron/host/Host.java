@@ -14,6 +14,7 @@ import io.isochron.host.cold.ColdDuty;
 import io.isochron.host.cold.ColdHistory;
 import io.isochron.host.cold.ColdScrub;
 import io.isochron.host.cold.Exports;
+import io.isochron.host.cold.IndexEviction;
 import io.isochron.host.cold.Lister;
 import io.isochron.host.cold.StoreOwnership;
 import io.isochron.host.cold.StoreProbe;
@@ -135,9 +136,8 @@ public final class Host {
             new ApplyRounds(scheduler, engine.smallAppliesAtOnce(), engine.gathering()),
             exports::confirmLate,
             settings.checkpointDelay());
-    ColdHistory cold =
-        new ColdHistory(
-            catalog, new ColdReader(coldStore, memory.part(settings.memoryBytes() / 8)));
+    ColdReader coldReader = new ColdReader(coldStore, memory.part(settings.memoryBytes() / 8));
+    ColdHistory cold = new ColdHistory(catalog, coldReader);
     new LostDeltas(context).undo();
     followed.start();
     deletions.start();
@@ -163,6 +163,7 @@ public final class Host {
         catalog, scheduler, coldStore, ownership, duty, deletions, settings.coldNamesAtOnce());
     Lister.start(peers, network, coldStore, ownership, duty, settings.unlistedBytes());
     ColdScrub.start(catalog, scheduler, coldStore, ownership, duty, settings.coldNamesAtOnce());
+    IndexEviction.start(catalog, scheduler, coldReader);
     DiskWatch diskWatch = new DiskWatch();
     if (!(engine instanceof ServerEngine)) {
       diskWatch.start(

@@ -2,6 +2,7 @@ package io.isochron.nodeapi;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.Placement;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
@@ -39,7 +40,12 @@ public record Route(
 
   /** The nodes to ask now, best first. */
   public List<Node> candidates(Peers peers) {
-    return ranked(copy.shard(), peers, peers.catalog().state());
+    return ranked(copy.shard(), peers, peers.catalog().state(), false);
+  }
+
+  /** The same for a query's scan, which also uses the copies that are kept only for safety. */
+  List<Node> candidatesForQuery(Peers peers) {
+    return ranked(copy.shard(), peers, peers.catalog().state(), true);
   }
 
   /** The same for each of some shards of its table. Those that lie alike are ranked only once. */
@@ -50,7 +56,8 @@ public record Route(
     List<List<Node>> all = new ArrayList<>(shards.size());
     for (int shard : shards) {
       all.add(
-          ranked.computeIfAbsent(placed.get(shard).holders(), _ -> ranked(shard, peers, state)));
+          ranked.computeIfAbsent(
+              placed.get(shard).holders(), _ -> ranked(shard, peers, state, false)));
     }
     return all;
   }
@@ -63,7 +70,7 @@ public record Route(
     return table;
   }
 
-  private List<Node> ranked(int shard, Peers peers, CatalogState state) {
+  private List<Node> ranked(int shard, Peers peers, CatalogState state, boolean usesSpares) {
     Table table = tableIn(state);
     List<String> holders = table.shards().get(shard).holders();
     List<Node> best = new ArrayList<>(holders.size());
@@ -85,18 +92,20 @@ public record Route(
       }
     }
     if (best.size() > 1 && ranks[0] == ranks[1]) {
-      spread(best, ranks, table, peers);
+      int lasting =
+          usesSpares && holders.size() <= Placement.WANTED_MACHINES
+              ? holders.size()
+              : Collections.frequency(table.copies(), best.getFirst().role());
+      spread(best, ranks, Math.min(best.size(), lasting), peers);
     }
     return best;
   }
 
   /**
    * Takes the best engine's copies in turn, so that a hot key's reads are shared. One beyond the
-   * number that the table asks for is left last, since it may still be being built.
+   * number that is to be asked is left last, since it may still be being built.
    */
-  private static void spread(List<Node> best, int[] ranks, Table table, Peers peers) {
-    int asked =
-        Math.min(best.size(), Collections.frequency(table.copies(), best.getFirst().role()));
+  private static void spread(List<Node> best, int[] ranks, int asked, Peers peers) {
     int equals = 1;
     while (equals < asked && ranks[equals] == ranks[0]) {
       equals++;

@@ -209,7 +209,10 @@ public final class ShardScan implements PageCursor {
     Deadline beginning = peers.scheduler().deadline(BEGINNING);
     Refusals refusals = new Refusals();
     while (!closed) {
-      List<Node> candidates = route.candidates(peers);
+      List<Node> candidates =
+          program instanceof Program.Fragment
+              ? route.candidatesForQuery(peers)
+              : route.candidates(peers);
       if (source != null) {
         candidates.addFirst(source.node);
       }

@@ -1,6 +1,7 @@
 package io.isochron.bench;
 
 import io.isochron.bench.fleet.Fleet;
+import io.isochron.bench.servers.Servers;
 import io.isochron.bench.tpch.TpchJob;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.cli.kestrel.Key;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -99,10 +101,19 @@ public final class Bench extends ScratchCommand {
 
   @Option(
       names = "--add-engine",
-      paramLabel = "ENGINE",
+      paramLabel = "ENGINE[=N]",
+      split = ",",
+      mapFallbackValue = "1",
       description =
-          "Times --deltas without this engine of the running cluster, and as many with it.")
-  @Nullable String added;
+          "Times three deltas without these engines, and --deltas with them. Without --dir, it"
+              + " starts N servers of each: postgres, clickhouse or tarantool.")
+  @Nullable Map<String, Integer> added;
+
+  @Option(
+      names = "--apart",
+      paramLabel = "SECONDS",
+      description = "From one delta's start to the next, with --add-engine.")
+  int apart;
 
   @CommandLine.Mixin Commits.Options commits = new Commits.Options();
 
@@ -167,6 +178,8 @@ public final class Bench extends ScratchCommand {
             new WriteSweep(sweep, connection(scratch), seed).run();
           } else if (history) {
             runHistory(scratch);
+          } else if (longRuns.scrub) {
+            ScrubSpeed.run(scratch.folder(), seed);
           } else if (longRuns.day) {
             requireOwnCluster("--day");
             long base = Objects.requireNonNullElse(rows, 5_000_000L);
@@ -251,11 +264,7 @@ public final class Bench extends ScratchCommand {
       throw SqlState.INVALID_PARAMETER.error("--throttle takes one of " + ShipmentsTable.ENGINES);
     }
     if (added != null) {
-      if (folder == null) {
-        throw SqlState.INVALID_PARAMETER.error(
-            "--add-engine needs the --dir of a cluster that has that engine");
-      }
-      new AddedEngine(this, workload, ConnectionSettings.read(folder), scratch.folder()).run(added);
+      runAdded(added, workload, scratch);
     } else if (!usesRunningCluster()) {
       LocalCluster cluster = start(scratch);
       new MainJob(
@@ -266,6 +275,28 @@ public final class Bench extends ScratchCommand {
           "--stalls and --throttle stop nodes of their own cluster; leave out --dir and --env");
     } else {
       new MainJob(this, workload, connection(scratch), null, scratch.folder()).run();
+    }
+  }
+
+  private void runAdded(Map<String, Integer> counts, Workload workload, Scratch scratch)
+      throws SQLException, IOException {
+    if (key != Key.BIGINT || width != Width.USUAL) {
+      throw SqlState.INVALID_PARAMETER.error("--add-engine takes neither --key nor --width");
+    }
+    List<String> engines = List.copyOf(counts.keySet());
+    if (usesRunningCluster()) {
+      new AddedEngines(this, workload, connection(scratch), scratch.folder()).run(engines, _ -> {});
+      return;
+    }
+    LocalCluster cluster = start(scratch);
+    try (Servers servers = new Servers(cluster, workload.deltaRows())) {
+      for (var engine : counts.entrySet()) {
+        for (int i = 0; i < engine.getValue(); i++) {
+          servers.add(engine.getKey(), memoryMb);
+        }
+      }
+      new AddedEngines(this, workload, cluster.connection(), scratch.folder())
+          .run(engines, delta -> servers.timeBare(delta, AddedEngines.TRIES));
     }
   }
 

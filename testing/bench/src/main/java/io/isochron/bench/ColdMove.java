@@ -3,6 +3,7 @@ package io.isochron.bench;
 import static io.isochron.bench.Clock.pause;
 import static io.isochron.bench.Clock.secondsSince;
 import static io.isochron.bench.Report.number;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.cli.kestrel.Judge;
@@ -14,6 +15,8 @@ import io.isochron.cli.kestrel.Workload;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Sql;
 import io.isochron.config.TextFiles;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -21,6 +24,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
@@ -62,9 +66,6 @@ final class ColdMove {
         table.checkTotals(version, judge.deltas().get(version));
       }
       System.out.printf(Locale.ROOT, "%,d lookups and every scan were right%n", judge.verdict());
-      ScrubSpeed.print(
-          cluster.folder().resolve("cold"),
-          (double) table.statistic("cold_bytes") / table.statistic("cold_rows"));
       table.purge();
     }
   }
@@ -93,9 +94,14 @@ final class ColdMove {
       DiskUse after;
       try (OldScans scans = new OldScans(table, old)) {
         windows.rest("with old scans", scans::finished);
-        windows.begin(scans::finished);
-        seconds = archive();
-        windows.end("moving", scans::finished);
+        CompletableFuture<Double> move =
+            CompletableFuture.supplyAsync(
+                this::archive, task -> Thread.ofPlatform().daemon().start(task));
+        windows.until("moving, first 10 s", move.copy().completeOnTimeout(0.0, 10, SECONDS), scans);
+        if (!move.isDone()) {
+          windows.until("moving, the rest", move, scans);
+        }
+        seconds = Futures.join(move);
         windows.begin(scans::finished);
         after = DiskUse.settled(cluster);
         windows.end("freeing the disks", scans::finished);
@@ -117,7 +123,7 @@ final class ColdMove {
   }
 
   /** Moves all the history, and returns the seconds that took. */
-  private double archive() throws SQLException {
+  private double archive() {
     try (Connection connection = settings.connect(0)) {
       long start = System.nanoTime();
       if (options.longRuns.byPolicy) {
@@ -136,6 +142,8 @@ final class ColdMove {
           "ALTER TABLE %s ARCHIVE HISTORY BEFORE DELTA %d"
               .formatted(ShipmentsTable.NAME, judge.deltas().getLast()));
       return secondsSince(start);
+    } catch (SQLException e) {
+      throw SqlState.UNAVAILABLE.error("the move failed: " + Sql.describe(e), e);
     }
   }
 
@@ -154,6 +162,12 @@ final class ColdMove {
       begin(scans);
       pause(WINDOW);
       end(name, scans);
+    }
+
+    void until(String name, CompletableFuture<?> over, OldScans scans) {
+      begin(scans::finished);
+      Futures.join(over);
+      end(name, scans::finished);
     }
 
     void begin(IntSupplier scans) {

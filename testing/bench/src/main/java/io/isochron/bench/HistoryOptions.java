@@ -7,6 +7,9 @@ final class HistoryOptions {
   @Option(names = "--by-policy", description = "Has hot_history make the move of --history.")
   boolean byPolicy;
 
+  @Option(names = "--scrub", description = "Times instead the scrub, in a folder and in a bucket.")
+  boolean scrub;
+
   @Option(
       names = "--day",
       description = "Times instead a day's deltas in a row, with both history policies.")
@@ -26,6 +29,6 @@ final class HistoryOptions {
   @Option(
       names = "--week-deltas",
       paramLabel = "N",
-      description = "The deltas that share a week's 80,640 changes.")
+      description = "A week's deltas. Twenty change every row, and the others one.")
   int weekDeltas = 5040;
 }

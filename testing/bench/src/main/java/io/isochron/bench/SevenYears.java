@@ -1,62 +1,63 @@
 package io.isochron.bench;
 
+import static io.isochron.bench.WeeklyTable.LARGE_WRITES_A_WEEK;
+import static io.isochron.bench.WeeklyTable.ROWS;
+
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.cli.kestrel.Latencies;
 import io.isochron.client.Sql;
 import io.isochron.config.NodeConfig;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 
 /**
  * Gives one table years of small deltas, archived each week, and another a single week. Times old
  * reads of the two in turn, and the restart of a catalog member.
- *
- * <p>The nth change gives key {@code 2 * (n % ROWS)} the value n, so every answer can be worked
- * out.
  */
 final class SevenYears {
-  private static final int ROWS = 4032;
-  private static final int CHANGES_A_WEEK = 20 * ROWS;
+  private static final int WRITERS = 64;
   private static final int ROUNDS = 3;
   private static final int LOOKUPS = 2000;
   private static final int SCANS = 60;
   private static final Duration QUIET = Duration.ofSeconds(20);
 
-  private interface Read {
-    void check(History table, long delta) throws SQLException;
-  }
+  private record Question(String query, List<String> answer) {}
 
-  /** A table whose deltas follow each other from the one that created it. */
-  private record History(String name, long created, long last) {}
+  private interface Read {
+    Question at(WeeklyTable table, long delta);
+  }
 
   private final LocalCluster cluster;
   private final Connection connection;
   private final int weekDeltas;
-  private final int deltaRows;
   private final SplittableRandom random;
 
   SevenYears(LocalCluster cluster, Connection connection, int weekDeltas, long seed) {
-    if (weekDeltas < CHANGES_A_WEEK / ROWS || weekDeltas > CHANGES_A_WEEK) {
-      throw SqlState.INVALID_PARAMETER.error("--week-deltas must be from 20 to " + CHANGES_A_WEEK);
+    if (weekDeltas < LARGE_WRITES_A_WEEK) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "--week-deltas must be at least " + LARGE_WRITES_A_WEEK);
     }
     this.cluster = cluster;
     this.connection = connection;
     this.weekDeltas = weekDeltas;
-    deltaRows = Math.ceilDiv(CHANGES_A_WEEK, weekDeltas);
     random = new SplittableRandom(seed);
   }
 
   void run(int weeks) throws SQLException {
-    Sql.run(connection, "SET max_wait = '2min'");
-    History years = build("years", weeks);
-    History week = build("week", 1);
+    Sql.run(connection, "SET max_wait = '5min'");
+    WeeklyTable years = build("years", weeks);
+    WeeklyTable week = build("week", 1);
     for (String before = ""; !before.equals(describe(years.name)); ) {
       before = describe(years.name);
       Clock.pause(QUIET);
@@ -81,43 +82,44 @@ final class SevenYears {
     System.out.println("every answer was right");
   }
 
-  private History build(String name, int weeks) throws SQLException {
-    Sql.run(
-        connection,
-        "CREATE TABLE %s (k BIGINT PRIMARY KEY, n BIGINT, noise BIGINT)".formatted(name));
-    long created = lastCommit();
+  private WeeklyTable build(String name, int weeks) throws SQLException {
+    WeeklyTable table = new WeeklyTable(connection, name, weeks, weekDeltas);
     long start = System.nanoTime();
-    String rows = String.join(", ", Collections.nCopies(deltaRows, "(?, ?, ?)"));
-    try (PreparedStatement upsert =
-        connection.prepareStatement("UPSERT INTO " + name + " VALUES " + rows)) {
-      long change = 0;
-      for (int week = 1; week <= weeks; week++) {
-        for (int delta = 0; delta < weekDeltas; delta++) {
-          for (int row = 0; row < deltaRows; row++, change++) {
-            upsert.setLong(3 * row + 1, 2 * (change % ROWS));
-            upsert.setLong(3 * row + 2, change);
-            upsert.setLong(3 * row + 3, random.nextLong());
+    ReentrantLock inTurn = new ReentrantLock(true);
+    WeeklyTable.WeekEnd weekEnd =
+        (week, delta) -> {
+          inTurn.lock();
+          try {
+            archive(name, delta);
+            if (week % 26 == 0) {
+              System.out.printf(
+                  Locale.ROOT,
+                  "week %d, after %.0f s: %s%n",
+                  week,
+                  Clock.secondsSince(start),
+                  describe(name));
+            }
+          } finally {
+            inTurn.unlock();
           }
-          upsert.execute();
-        }
-        Sql.run(
-            connection,
-            "ALTER TABLE %s ARCHIVE HISTORY BEFORE DELTA %d".formatted(name, lastCommit()));
-        if (week % 26 == 0) {
-          System.out.printf(
-              Locale.ROOT,
-              "week %d, after %.0f s: %s%n",
-              week,
-              Clock.secondsSince(start),
-              describe(name));
-        }
-      }
-    }
-    return new History(name, created, lastCommit());
+        };
+    // With few deltas for each writer, the weeks could end out of order.
+    int writers = Math.clamp(weekDeltas / 64, 1, WRITERS);
+    Futures.join(
+        CompletableFuture.allOf(
+            Stream.generate(
+                    () ->
+                        CompletableFuture.runAsync(
+                            () -> table.write(cluster.connection(), weekEnd),
+                            task -> Thread.ofPlatform().daemon().start(task)))
+                .limit(writers)
+                .toArray(CompletableFuture<?>[]::new)));
+    archive(name, table.lastDelta());
+    return table;
   }
 
-  private long lastCommit() throws SQLException {
-    return Long.parseLong(Sql.column(connection, "SELECT last_commit_delta()").getFirst());
+  private void archive(String table, long delta) throws SQLException {
+    Sql.run(connection, "ALTER TABLE %s ARCHIVE HISTORY BEFORE DELTA %d".formatted(table, delta));
   }
 
   private String describe(String table) throws SQLException {
@@ -128,7 +130,7 @@ final class SevenYears {
         .getFirst();
   }
 
-  private void compare(String what, int count, History week, History years, Read read)
+  private void compare(String what, int count, WeeklyTable week, WeeklyTable years, Read read)
       throws SQLException {
     Latencies young = new Latencies();
     Latencies old = new Latencies();
@@ -145,35 +147,33 @@ final class SevenYears {
         old.millisAt(50) / young.millisAt(50));
   }
 
-  /** At any cold delta by which the table had all its rows. */
-  private long time(History table, Read read) throws SQLException {
-    long delta = random.nextLong(table.created + Math.ceilDiv(ROWS, deltaRows), table.last);
+  private long time(WeeklyTable table, Read read) throws SQLException {
+    Question question = read.at(table, table.anyOldDelta(random));
     long start = System.nanoTime();
-    read.check(table, delta);
-    return System.nanoTime() - start;
+    List<String> found = Sql.column(connection, question.query);
+    long nanos = System.nanoTime() - start;
+    if (!found.equals(question.answer)) {
+      throw SqlState.INTERNAL.error(
+          "%s gave %s, but should give %s".formatted(question.query, found, question.answer));
+    }
+    return nanos;
   }
 
-  private void lookUp(History table, long delta, int odd) throws SQLException {
-    long change = (delta - table.created) * deltaRows - 1 - random.nextInt(ROWS);
-    require(
+  private Question lookUp(WeeklyTable table, long delta, int odd) {
+    int row = random.nextInt(ROWS);
+    long value = table.valuesAt(delta)[row];
+    return new Question(
         "SELECT n FROM %s FOR SYSTEM_TIME AS OF DELTA %d WHERE k = %d"
-            .formatted(table.name, delta, 2 * (change % ROWS) + odd),
-        odd == 0 ? List.of(Long.toString(change)) : List.of());
+            .formatted(table.name, delta, WeeklyTable.key(row) + odd),
+        odd == 0 && value >= 0 ? List.of(Long.toString(value)) : List.of());
   }
 
-  private void scan(History table, long delta) throws SQLException {
-    long changes = (delta - table.created) * deltaRows;
-    require(
+  private Question scan(WeeklyTable table, long delta) {
+    LongSummaryStatistics rows =
+        Arrays.stream(table.valuesAt(delta)).filter(it -> it >= 0).summaryStatistics();
+    return new Question(
         "SELECT count(*) || ' ' || sum(n) FROM %s FOR SYSTEM_TIME AS OF DELTA %d"
             .formatted(table.name, delta),
-        List.of(ROWS + " " + (ROWS * changes - ROWS * (ROWS + 1L) / 2)));
-  }
-
-  private void require(String query, List<String> expected) throws SQLException {
-    List<String> found = Sql.column(connection, query);
-    if (!found.equals(expected)) {
-      throw SqlState.INTERNAL.error(
-          "%s gave %s, but should give %s".formatted(query, found, expected));
-    }
+        List.of(rows.getCount() + " " + rows.getSum()));
   }
 }

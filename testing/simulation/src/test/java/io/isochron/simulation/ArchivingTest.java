@@ -45,6 +45,43 @@ class ArchivingTest {
   }
 
   @Test
+  void aMoveWorksOnFewerPiecesForOnlyAsLongAsClientsRead() {
+    Scene.play(
+        TWO,
+        scene -> {
+          scene.supervised = false;
+          scene.cold.latency = Duration.ofMillis(300);
+          scene.upsert(Scene.keys(3000), 8);
+          Duration alone = moveBesideReads(scene, Duration.ZERO);
+          Duration beside = moveBesideReads(scene, Duration.ofHours(1));
+          assertThat(beside).isGreaterThan(alone.multipliedBy(2));
+          assertThat(moveBesideReads(scene, alone)).isBetween(alone, alone.multipliedBy(2));
+          assertThat(scene.table().history().cold()).hasSize(3).allMatch(it -> it.rows() == 3000);
+        });
+  }
+
+  /** The simulated time of a move of 75 pieces, at whose start clients read for a while. */
+  private static Duration moveBesideReads(Scene scene, Duration reading) {
+    long delta = scene.upsert(Scene.keys(3000), 8);
+    scene.awaitApplied();
+    long began = scene.clock.nanoTime();
+    Deadline readsEnd = scene.clock.deadline(reading);
+    scene.archiver.archive(
+        scene.table().id(),
+        delta,
+        new Pace(
+            8,
+            40,
+            0,
+            Scene.WAIT,
+            () -> false,
+            () -> false,
+            () -> readsEnd.hasPassed() ? 8 : 1,
+            _ -> {}));
+    return Duration.ofNanos(scene.clock.nanoTime() - began);
+  }
+
+  @Test
   void aShardMovesInPiecesThatMoreWorkersFinishSooner() {
     List<String> keys = Scene.keys(640);
     Scene.play(

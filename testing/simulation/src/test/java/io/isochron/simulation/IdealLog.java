@@ -7,8 +7,8 @@ import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.recovery.KeptLog;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
-import io.isochron.catalog.wire.Standing;
 import io.isochron.core.error.SqlState;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimProcess;
@@ -325,7 +325,7 @@ final class IdealLog {
     }
 
     @Override
-    public Standing.Lead lead(long inTerm) {
+    public ProbeReply.Lead lead(long inTerm) {
       return isLeader() ? claim() : null;
     }
 
@@ -334,10 +334,10 @@ final class IdealLog {
     }
 
     /** What a winner would report if it did not wait to commit in its term; null for others. */
-    Standing.Lead claim() {
+    ProbeReply.Lead claim() {
       return leads
-          ? new Standing.Lead(
-              offset + commitIndex, new Standing.Electorate(1, seats.keySet(), Set.of()))
+          ? new ProbeReply.Lead(
+              offset + commitIndex, new ProbeReply.Electorate(1, seats.keySet(), Set.of()))
           : null;
     }
 

@@ -3,7 +3,7 @@ package io.isochron.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
-import io.isochron.catalog.Premise;
+import io.isochron.catalog.Precondition;
 import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.User;
 import java.time.Duration;
@@ -25,7 +25,7 @@ class LostGatewayTest {
               new Command.Together(
                   List.of(new Command.As(User.ADMIN, new Command.CreateUser("ann", false, null))),
                   List.of(),
-                  Premise.of(scene.catalog.state(), Map.of(), 0),
+                  Precondition.of(scene.catalog.state(), Map.of(), 0),
                   new Command.Inverses(
                       reservation, List.of(new Command.DropUsers(List.of("ann"), false)), false)),
               Scene.WAIT);

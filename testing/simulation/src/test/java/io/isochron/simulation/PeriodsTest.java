@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.TableHistory;
+import io.isochron.cold.ColdReader;
+import io.isochron.cold.store.FolderStore;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.MemoryBudget;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
+import io.isochron.host.cold.IndexEviction;
 import io.isochron.host.cold.VersionDigest;
 import io.isochron.nodeapi.Route;
 import io.isochron.nodeapi.VersionScan;
@@ -23,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cold history is closed in periods, and a read of an old delta needs only one. */
 class PeriodsTest {
@@ -111,6 +116,40 @@ class PeriodsTest {
           compact(scene);
           assertThat(scene.table().history().snapshots()).isEmpty();
           assertThat(scene.table().history().compaction().ended()).as("rewrites").isZero();
+        });
+  }
+
+  @ParameterizedTest(name = "listed: {0}")
+  @ValueSource(booleans = {false, true})
+  void theIndexesOfFilesAreKeptOnlyUntilTheirRangeIsRewritten(boolean listed) {
+    Scene.play(
+        TWO,
+        scene -> {
+          if (listed) {
+            scene.cold.unlistedBytes = 0;
+            scene.restart("analytic-1", Scene.Setup.USUAL);
+          }
+          scene.supervised = false;
+          long first = scene.upsert(KEYS, 8);
+          scene.archive(scene.upsert(KEYS, 8), 8, 40);
+          archiveUnsupervised(scene, 3);
+          scene.clock.sleep(Duration.ofSeconds(30));
+          ColdRange range = scene.table().history().cold().getFirst();
+          assertThat(range.files().isEmpty()).isEqualTo(listed);
+
+          ColdReader reader =
+              new ColdReader(new FolderStore(scene.cold.disk::mount), new MemoryBudget(1 << 24));
+          IndexEviction.start(scene.peers.catalog(), scene.peers.scheduler(), reader);
+          reader.lookUp(
+              range.filesOf(0, first, scene.cold::filesIn),
+              first,
+              Rows.keys(KEYS.subList(0, 1)),
+              new StoredRow[] {StoredRow.ABSENT});
+          scene.clock.sleep(Duration.ofSeconds(30));
+          assertThat(reader.hasIndexes()).isTrue();
+
+          compact(scene);
+          assertThat(reader.hasIndexes()).isFalse();
         });
   }
 

@@ -7,8 +7,8 @@ import io.isochron.catalog.member.ClusterClock;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.RecentChanges;
-import io.isochron.catalog.wire.Standing;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -100,14 +100,15 @@ enum Plant {
   TRUSTED_LEADER {
     @Override
     ReplicatedLog in(IdealLog.Member member, String name) {
-      Standing.Electorate itself = new Standing.Electorate(Long.MAX_VALUE, Set.of(name), Set.of());
+      ProbeReply.Electorate itself =
+          new ProbeReply.Electorate(Long.MAX_VALUE, Set.of(name), Set.of());
       return intercept(
           ReplicatedLog.class,
           member,
           "lead",
           (lead, _) ->
-              lead.get() instanceof Standing.Lead real
-                  ? new Standing.Lead(real.committed(), itself)
+              lead.get() instanceof ProbeReply.Lead real
+                  ? new ProbeReply.Lead(real.committed(), itself)
                   : null);
     }
   },
@@ -161,7 +162,7 @@ enum Plant {
                 assumed::complete,
                 _ ->
                     assumed.complete(
-                        new Standing(
+                        new ProbeReply(
                             (String) arguments[0],
                             Long.MAX_VALUE,
                             true,
@@ -188,8 +189,8 @@ enum Plant {
               ((CompletableFuture<?>) call.get())
                   .thenApply(
                       reply ->
-                          reply instanceof Standing it
-                              ? new Standing(
+                          reply instanceof ProbeReply it
+                              ? new ProbeReply(
                                   it.member(),
                                   it.term(),
                                   it.quiet(),

@@ -17,6 +17,9 @@ import java.util.ServiceLoader;
 
 /** One node of a simulated cluster: its disk, and its present run if it has one. */
 final class SimNode {
+  /** The role of a real server, for which the row engine stands in. */
+  static final String SERVER = "postgres";
+
   final Node member;
   final SimDisk disk;
   SimProcess process;
@@ -59,7 +62,7 @@ final class SimNode {
   EngineProvider engine() {
     return ServiceLoader.load(EngineProvider.class).stream()
         .map(ServiceLoader.Provider::get)
-        .filter(it -> it.name().equals(member.role()))
+        .filter(it -> it.name().equals(member.role().equals(SERVER) ? "row" : member.role()))
         .findFirst()
         .orElseThrow();
   }

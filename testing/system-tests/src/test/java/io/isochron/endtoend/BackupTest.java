@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
 import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
+import io.isochron.backup.IncrementalBackup;
 import io.isochron.backup.Restore;
+import io.isochron.backup.RestorePoint;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.Operator;
@@ -280,6 +282,11 @@ class BackupTest extends OnCluster {
     first.run("ALTER TABLE long TRUNCATE HISTORY BEFORE DELTA " + later);
     assertThatThrownBy(() -> Backup.resume(source(), overtaken))
         .hasMessageContaining("\"long\" has since been purged, or truncated");
+    try (Operator operator = new Operator(source())) {
+      new IncrementalBackup(operator, overtaken, false, _ -> {}).run();
+    }
+    assertThat(RestorePoint.latestIn(overtaken).delta()).isEqualTo(later);
+    first.run("DROP CONSUMER " + first.rows("SELECT name FROM sys.consumers").getFirst());
     first.run("DROP TABLE long PURGE");
   }
 

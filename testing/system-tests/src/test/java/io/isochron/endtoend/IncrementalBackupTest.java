@@ -1,20 +1,26 @@
 package io.isochron.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.IncrementalBackup;
 import io.isochron.backup.RestorePoint;
+import io.isochron.backup.stream.DeltaReader;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.StreamPosition;
+import io.isochron.catalog.stream.StreamRecord;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.Operator;
+import io.isochron.client.OperatorMethods;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.cold.store.FolderStore;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
 import io.isochron.testkit.tools.S3Server;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -109,8 +115,21 @@ class IncrementalBackupTest extends OnCluster {
 
   private void restore(Path folder, String dir, String options, long delta, Check check)
       throws Exception {
+    restore(folder, dir, options, Map.of(), delta, check);
+  }
+
+  private void restore(
+      Path folder,
+      String dir,
+      String options,
+      Map<String, String> environment,
+      long delta,
+      Check check)
+      throws Exception {
     String command = "restore %s --port %d --nodes %s".formatted(options, sparePort(), SHAPE);
-    Run run = Run.of(folder, dir, command.split(" "));
+    ProcessBuilder builder = Run.builder(folder, dir, command.split(" "));
+    builder.environment().putAll(environment);
+    Run run = Run.of(builder);
     assertThat(LocalCluster.existsIn(folder.resolve(dir))).as(run.output()).isTrue();
     LocalCluster restored = LocalCluster.open(folder.resolve(dir));
     try {
@@ -260,6 +279,65 @@ class IncrementalBackupTest extends OnCluster {
   }
 
   @Test
+  void aTableThatIsPurgedWhileItsChangesAreReadIsLeftOut(@TempDir Path folder) throws Exception {
+    fill("fleeting", 0);
+    fill("lasting", 0);
+    try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
+      StreamPosition from = operator.ask(OperatorMethods.SITE, Done.DONE).head();
+      first.run(
+          "BEGIN",
+          "UPSERT INTO fleeting SELECT g, 'x' FROM generate_series(1, 30000) g",
+          "DELETE FROM lasting",
+          "COMMIT");
+      awaitEveryRelease(folder);
+      List<StreamRecord> batch = new ArrayList<>();
+      StreamPosition to =
+          DeltaReader.of(operator)
+              .readToLatest(
+                  from,
+                  record -> {
+                    if (record instanceof StreamRecord.Begin begin && begin.from().isAt(from)) {
+                      batch.clear();
+                      assertThatCode(() -> first.run("DROP TABLE IF EXISTS fleeting PURGE"))
+                          .doesNotThrowAnyException();
+                    }
+                    batch.add(record);
+                  });
+      assertThat(to.delta()).isGreaterThan(from.delta());
+      assertThat(((StreamRecord.Begin) batch.getFirst()).purged()).isNotEmpty();
+      assertThat(
+              batch.stream()
+                  .mapToInt(it -> it instanceof StreamRecord.Rows rows ? rows.changes() : 0)
+                  .sum())
+          .isEqualTo(500);
+    }
+  }
+
+  @Test
+  void aRestoreEndsWellThoughItsClusterHasDroppedATemporaryTable(@TempDir Path folder)
+      throws Exception {
+    BackupLocation place = place(folder.resolve("place"));
+    first.run("CREATE TEMP TABLE scratch (id INTEGER PRIMARY KEY)");
+    long delta = backUp(place);
+    first.run("DROP TABLE scratch PURGE");
+    ClusterConfig config =
+        ClusterConfig.local(
+            sparePort(),
+            Map.of("catalog", 1, "gateway", 1, "row", 1, "column", 0, "memory", 0, "analytic", 1));
+    RestorePoint point = RestorePoint.latestIn(place);
+    LocalCluster restored = LocalCluster.create(folder.resolve("copy"), config);
+    try (Operator operator = new Operator(ConfigFile.in(restored.folder()))) {
+      restored.restore(point.restore(config)::form);
+      while (operator.ask(OperatorMethods.SITE, Done.DONE).head().delta() == delta) {
+        Thread.sleep(100);
+      }
+      assertThatCode(() -> point.finish(operator, told::add)).doesNotThrowAnyException();
+    } finally {
+      restored.down();
+    }
+  }
+
+  @Test
   void aWholeBackupGoesBackAsFarAsItsDefinitionsHold(@TempDir Path folder) throws Exception {
     long beforeUser = fill("back", 0);
     long oldest = fill("back", 1);
@@ -340,14 +418,14 @@ class IncrementalBackupTest extends OnCluster {
   void aBucketsPositionHoldsRetentionBackAndOnceItIsPassedAWholeBackupFollows(@TempDir Path folder)
       throws Exception {
     try (S3Server server = new S3Server(Files.createDirectory(folder.resolve("s3")))) {
-      BackupLocation place =
-          BackupLocation.of(
-              "s3://" + S3Server.BUCKET + "/nightly",
-              Map.of(
-                  "AWS_ENDPOINT_URL", server.endpoint().toString(),
-                  "AWS_REGION", S3Server.REGION,
-                  "AWS_ACCESS_KEY_ID", server.accessKey(),
-                  "AWS_SECRET_ACCESS_KEY", server.secretKey()));
+      String url = "s3://" + S3Server.BUCKET + "/nightly";
+      Map<String, String> environment =
+          Map.of(
+              "AWS_ENDPOINT_URL", server.endpoint().toString(),
+              "AWS_REGION", S3Server.REGION,
+              "AWS_ACCESS_KEY_ID", server.accessKey(),
+              "AWS_SECRET_ACCESS_KEY", server.secretKey());
+      BackupLocation place = BackupLocation.of(url, environment);
       fill("brief", 0);
       backUp(place);
       fill("brief", 1);
@@ -361,6 +439,8 @@ class IncrementalBackupTest extends OnCluster {
       }
       assertThat(first.number(oldest)).isEqualTo(position);
       long end = backUp(place);
+      String all = "SELECT sys_from, * FROM brief ORDER BY id";
+      List<String> rowsAtEnd = first.rows(all);
       assertThat(told).noneMatch(line -> line.contains("starting again"));
 
       long missed = fill("brief", 4);
@@ -377,6 +457,35 @@ class IncrementalBackupTest extends OnCluster {
       assertThat(RestorePoint.in(place, held).delta()).isEqualTo(held);
       assertThatThrownBy(() -> RestorePoint.in(place, missed))
           .hasMessageEndingWith("to %d, and deltas %d to %d".formatted(end, last, later));
+
+      // The second chain shows that the numbers after the first are taken.
+      restore(
+          folder,
+          "older",
+          "--from %s --delta %d".formatted(url, end),
+          environment,
+          end,
+          (_, copy) -> {
+            assertThat(copy.rowsOfEach(RESTORED_ENGINES, all)).isEqualTo(rowsAtEnd);
+            assertThat(copy.commit("DELETE FROM brief")).isGreaterThan(later + 1_000_000_000);
+          });
+
+      // A consumer may have read on, and would pass over deltas that took the same numbers.
+      first.run("CREATE CONSUMER billing FOR TABLE brief AFTER DELTA " + later);
+      backUp(place);
+      restore(
+          folder,
+          "newer",
+          "--from " + url,
+          environment,
+          later,
+          (_, copy) -> {
+            assertThat(copy.rowsOfEach(RESTORED_ENGINES, all)).isEqualTo(first.rows(all));
+            assertThat(copy.rows("SELECT name, delta FROM sys.consumers"))
+                .containsExactly("billing," + later);
+            assertThat(copy.commit("DELETE FROM brief")).isGreaterThan(later + 1_000_000_000);
+            copy.refusal("72000", "PEEK CONSUMER billing AFTER DELTA " + (later + 1));
+          });
     }
   }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.IncrementalBackup;
-import io.isochron.backup.Restore;
+import io.isochron.backup.RestorePoint;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.Operator;
 import io.isochron.config.ClusterConfig;
@@ -35,7 +35,7 @@ class ReleasedFormatsTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void crashedDataFoldersGiveTheSameAnswersOnEveryEngineAndTakeNewWrites(int format)
       throws Exception {
     LocalCluster cluster = create(folder);
@@ -56,7 +56,7 @@ class ReleasedFormatsTest {
             .hasSize(4)
             .allMatch(it -> it.endsWith("t"));
       }
-      checkThatNoIncrementFollowsItsBackup(cluster);
+      checkThatItsBackupGoesOn(cluster, format);
       cluster.down();
       cluster.up();
       // The answers at the last recorded delta are of the present, which has changed.
@@ -67,25 +67,31 @@ class ReleasedFormatsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void aBackupRestoresToTheSameAnswersOnEveryEngine(int format) throws Exception {
     unpack(format);
     BackupLocation backup = BackupLocation.of(folder.resolve("backup").toString(), Map.of());
     LocalCluster cluster = create(folder.resolve("restored"));
     try {
-      cluster.restore(new Restore(backup, cluster.config())::form);
-      checkAnswers(cluster, Restore.verify(backup).state().lastDelta());
+      RestorePoint point = RestorePoint.latestIn(backup);
+      cluster.restore(point.restore(cluster.config())::form);
+      try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
+        point.finish(operator, _ -> {});
+      }
+      checkAnswers(cluster, point.delta());
     } finally {
       cluster.down();
     }
   }
 
-  private void checkThatNoIncrementFollowsItsBackup(LocalCluster cluster) {
+  private void checkThatItsBackupGoesOn(LocalCluster cluster, int format) {
     BackupLocation backup = BackupLocation.of(folder.resolve("backup").toString(), Map.of());
     try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
       new IncrementalBackup(operator, backup, false, _ -> {}).run();
     }
-    assertThat(folder.resolve("backup/chain-2/seal")).exists();
+    assertThat(Files.exists(folder.resolve("backup/chain-2/seal")))
+        .as("a new chain has begun")
+        .isEqualTo(format < 3);
   }
 
   private static LocalCluster create(Path place) {

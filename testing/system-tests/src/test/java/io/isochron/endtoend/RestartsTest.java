@@ -43,6 +43,8 @@ class RestartsTest extends OnCluster {
   @Test
   void writesAndReadsGoOnWhileEachNodeInTurnIsKilledAndRestarted() throws Exception {
     first.run("CREATE TABLE rolling (id INTEGER PRIMARY KEY, n INTEGER)");
+    String groups = "SELECT id % 7 AS g, count(*), sum(n), min(n) FROM rolling";
+    first.run("CREATE MATERIALIZED VIEW summed AS " + groups + " GROUP BY 1");
     List<Long> deltas = new ArrayList<>();
     for (String node : cluster.config().names()) {
       cluster.kill(node);
@@ -51,6 +53,12 @@ class RestartsTest extends OnCluster {
       deltas.add(load("rolling", deltas.size()));
       assertThat(first.rows("SELECT max(n) FROM rolling"))
           .containsExactly("" + (deltas.size() - 1));
+      for (long delta : List.of(deltas.getLast(), deltas.get(deltas.size() / 2))) {
+        String at = " FOR SYSTEM_TIME AS OF DELTA " + delta;
+        assertThat(first.rows("SELECT * FROM summed" + at + " ORDER BY 1"))
+            .hasSize(7)
+            .isEqualTo(first.rows(groups + at + " GROUP BY 1 ORDER BY 1"));
+      }
       cluster.start(node);
       cluster.awaitServing(node);
       reconnect();

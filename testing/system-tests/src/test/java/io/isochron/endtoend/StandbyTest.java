@@ -8,6 +8,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.config.ConfigFile;
 import java.lang.reflect.RecordComponent;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -23,6 +24,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class StandbyTest extends OnTwoSites {
+  private static final String ALL = "SELECT sys_from, * FROM early ORDER BY id";
+  private static final String STATE = "SELECT state FROM sys.consumers WHERE tables IS NULL";
+
   /** The parts of a catalog's state that describe one site. Any other must reach a standby. */
   private static final Set<String> OF_ONE_SITE =
       Set.of(
@@ -195,8 +199,7 @@ class StandbyTest extends OnTwoSites {
 
   @Test
   @Order(3)
-  void retentionWaitsForAStandbyAndOnePassedByTruncationStartsAgain() throws Exception {
-    String all = "SELECT sys_from, * FROM early ORDER BY id";
+  void retentionWaitsForAStandby() throws Exception {
     try (Client copy = connect(standby)) {
       first.run("ALTER TABLE early SET (retain_history = '1 deltas')");
       link.cut();
@@ -210,21 +213,94 @@ class StandbyTest extends OnTwoSites {
           < last - 1) {
         Thread.sleep(100);
       }
-      assertThat(copy.rows(all)).isEqualTo(first.rows(all));
+      assertThat(copy.rows(ALL)).isEqualTo(first.rows(ALL));
+    }
+  }
 
-      link.cut();
-      last =
-          first.commit(
-              "UPSERT INTO early SELECT g, 0 FROM generate_series(1, 90000) g",
-              "DELETE FROM early WHERE id > 10");
-      first.run("ALTER TABLE early TRUNCATE HISTORY BEFORE DELTA " + last);
-      awaitNoStages("row-1");
-      link.heal();
+  @Test
+  @Order(4)
+  void aTruncationKeepsWhatAStandbyHasYetToRead() throws Exception {
+    first.run("ALTER TABLE early RESET (retain_history)");
+    link.cut();
+    long made =
+        first.commit(
+            "CREATE TABLE made AS SELECT g FROM generate_series(1, 89999) g",
+            "INSERT INTO made VALUES (0)");
+    first.run(
+        "BEGIN",
+        "ALTER TABLE made TRUNCATE HISTORY BEFORE DELTA " + made,
+        "COMMENT ON TABLE made IS 'cut'",
+        "COMMIT");
+    assertThat(first.number("SELECT oldest_delta FROM sys.tables WHERE table_name = 'made'"))
+        .isEqualTo(made);
+    String truncated =
+        "SELECT * FROM early FOR SYSTEM_TIME AS OF DELTA " + (writeAndTruncate() - 1);
+    first.refusal("72000", truncated);
+    Thread.sleep(10_000); // Time for two rounds of giving up truncated history.
+    assertThat(first.rows(STATE)).containsExactly("retained");
+    link.heal();
+    try (Client copy = connect(standby)) {
+      awaitLevel(first, copy);
+      copy.refusal("72000", truncated);
+      assertThat(copy.rowsOfEach(STANDBY_ENGINES, ALL)).hasSize(10).isEqualTo(first.rows(ALL));
+      assertThat(copy.number("SELECT count(*) FROM made")).isEqualTo(90_000);
+    }
+  }
+
+  @Test
+  @Order(5)
+  void aStandbyPastItsBoundSaysSoAndStartsAgainByItself() throws Exception {
+    fallBehind();
+    while (!hasAllOfEarly() || Files.exists(standby.folder().resolve("standby-snapshot"))) {
+      Thread.sleep(200);
+    }
+
+    standby.kill("memory-1");
+    Path data = standby.dataFolder("memory-1");
+    Files.createSymbolicLink(data, Files.move(data, data.resolveSibling("disk")));
+    standby.up();
+    standby.standbyWatcher().stop();
+    fallBehind();
+    try (Client copy = connect(standby)) {
       await(copy, "trouble LIKE '%new snapshot'");
     }
     assertThat(follow(cluster, standby).succeeded()).contains("starting from");
+    assertThat(hasAllOfEarly()).isTrue();
+    assertThat(data).isSymbolicLink();
+  }
+
+  private long writeAndTruncate() throws Exception {
+    long last =
+        first.commit(
+            "UPSERT INTO early SELECT g, read_delta() FROM generate_series(1, 90000) g",
+            "DELETE FROM early WHERE id > 10");
+    first.run("ALTER TABLE early TRUNCATE HISTORY BEFORE DELTA " + last);
+    // Until their stages are released, the stream needs no history for these deltas.
+    while (!stateOf(cluster, Files.createTempDirectory(cluster.folder(), "probe"))
+        .stages()
+        .isEmpty()) {
+      Thread.sleep(500);
+    }
+    return last;
+  }
+
+  private void fallBehind() throws Exception {
+    String consumer = first.rows("SELECT name FROM sys.consumers WHERE tables IS NULL").getFirst();
+    link.cut();
+    first.run("ALTER CONSUMER %s SET (max_lag = '1 deltas')".formatted(consumer));
+    var _ = writeAndTruncate();
+    while (!first.rows(STATE).contains("lost")) {
+      Thread.sleep(100);
+    }
+    link.heal();
+  }
+
+  private boolean hasAllOfEarly() throws SQLException {
+    List<String> wanted = first.rows(ALL);
     try (Client copy = connect(standby)) {
-      assertThat(copy.rowsOfEach(STANDBY_ENGINES, all)).hasSize(10).isEqualTo(first.rows(all));
+      return copy.rows(ALL).equals(wanted) && copy.rowsOfEach(STANDBY_ENGINES, ALL).equals(wanted);
+    } catch (SQLException stopped) {
+      return false;
     }
   }
 }

@@ -7,22 +7,32 @@ import io.isochron.backup.Restore;
 import io.isochron.backup.standby.Promotion;
 import io.isochron.backup.standby.Standby;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.cli.cluster.LocalCluster;
+import io.isochron.cli.cluster.StandbyWatcher;
 import io.isochron.client.Operator;
 import io.isochron.client.OperatorMethods;
+import io.isochron.client.OperatorMethods.SiteReport;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
+import io.isochron.config.FolderLock;
 import io.isochron.config.TextFiles;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Backoff;
 import io.isochron.core.run.Done;
 import io.isochron.rpc.Address;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,6 +42,9 @@ import picocli.CommandLine.Option;
     footer =
         "%nWith --dir it starts a local cluster. With --config it takes the place of `cluster bootstrap`, once every node runs with an empty folder. On a former primary, or on a standby that has fallen too far behind, it makes that one follow again.")
 final class StandbyCommand implements Runnable {
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
+  private static final Duration LONGEST_REST = Duration.ofMinutes(10);
+
   @Option(
       names = "--from",
       required = true,
@@ -41,24 +54,80 @@ final class StandbyCommand implements Runnable {
 
   @Mixin NewCluster cluster = new NewCluster();
 
+  @Option(names = StandbyWatcher.OPTION, hidden = true)
+  boolean watches;
+
   @Override
   public void run() {
     Duration limit = cluster.limit();
     ConfigFile source = Files.isRegularFile(from) ? new ConfigFile(from) : ConfigFile.in(from);
+    if (watches) {
+      watch(new ConfigFile(from), limit);
+      return;
+    }
     ConfigFile own = cluster.target.file();
     ClusterConfig config = cluster.config();
     config.check();
     requireOwnPorts(source, config);
     try (Operator primary = new Operator(source, ClusterCommand::tell).ofAnotherCluster()) {
       Standby standby = new Standby(primary, own);
+      watcher().ifPresent(StandbyWatcher::stop);
       try (var _ = cluster.excludeOtherRestores()) {
         if (!isFormed() || !attach(standby, config, limit)) {
           seed(standby, source, config, limit);
         }
+        watcher().ifPresent(it -> it.setPrimary(source));
+      } finally {
+        watcher().filter(_ -> isFormed()).ifPresent(StandbyWatcher::start);
       }
     }
-    try (Operator operator = new Operator(own)) {
-      System.out.println("delta " + operator.ask(OperatorMethods.SITE, Done.DONE).head().delta());
+    System.out.println("delta " + report().head().delta());
+  }
+
+  private Optional<StandbyWatcher> watcher() {
+    return Optional.ofNullable(cluster.target.folder)
+        .filter(LocalCluster::existsIn)
+        .map(it -> LocalCluster.open(it).standbyWatcher());
+  }
+
+  private SiteReport report() {
+    try (Operator operator = new Operator(cluster.target.file())) {
+      return operator.ask(OperatorMethods.SITE, Done.DONE);
+    }
+  }
+
+  /** Goes on until the cluster is promoted, or all its nodes have ended. */
+  private void watch(ConfigFile source, Duration limit) {
+    LocalCluster local = LocalCluster.open(cluster.target.file().folder());
+    Backoff rests = new Backoff(BETWEEN_LOOKS, LONGEST_REST);
+    while (local.standbyWatcher().primary().isPresent()
+        && (local.isBeingRestored() || !local.pids().isEmpty())) {
+      Duration pause = BETWEEN_LOOKS;
+      try {
+        startAgainIfPassed(local, source, limit);
+        rests = new Backoff(BETWEEN_LOOKS, LONGEST_REST);
+      } catch (IsochronException e) {
+        ClusterCommand.tell(Instant.now() + " " + e.getMessage());
+        pause = rests.next();
+      }
+      LockSupport.parkNanos(pause.toNanos());
+    }
+  }
+
+  /** A standby with changes that its primary has lost is left for the operator to decide on. */
+  private void startAgainIfPassed(LocalCluster local, ConfigFile source, Duration limit) {
+    boolean isUnfinished = local.isBeingRestored();
+    Site.Upstream upstream = isUnfinished ? null : report().site().upstream();
+    if (!isUnfinished && (upstream == null || !upstream.needsSnapshot())) {
+      return;
+    }
+    try (Operator primary = new Operator(source, ClusterCommand::tell).ofAnotherCluster();
+        var _ = cluster.excludeOtherRestores()) {
+      Standby standby = new Standby(primary, cluster.target.file());
+      if (upstream == null ? local.isBeingRestored() : standby.isTooFarBehind(upstream)) {
+        ClusterCommand.tell(Instant.now() + " this standby starts again from a snapshot");
+        seed(standby, source, cluster.config(), limit);
+      }
     }
   }
 
@@ -83,7 +152,7 @@ final class StandbyCommand implements Runnable {
     }
   }
 
-  /** Returns false once it has cleared a cluster that cannot follow from where it is. */
+  /** Returns false if the cluster cannot follow from where it is. */
   private boolean attach(Standby standby, ClusterConfig config, Duration limit) {
     ConfigFile own = cluster.target.file();
     Path folder = cluster.target.folder;
@@ -101,7 +170,7 @@ final class StandbyCommand implements Runnable {
       } else if (outcome == Standby.Outcome.DIVERGED) {
         StreamPosition end = operator.ask(OperatorMethods.SITE, Done.DONE).head();
         Path kept = own.folder().resolve("superseded-%s-%d".formatted(end.cluster(), end.delta()));
-        Backup.resume(own, BackupLocation.of(kept.toString(), Map.of()), ClusterCommand::tell);
+        Backup.resume(own, place(kept), ClusterCommand::tell);
         System.out.println(
             "this cluster has changes that the primary lacks; they are kept in the backup " + kept);
       }
@@ -110,38 +179,39 @@ final class StandbyCommand implements Runnable {
       throw SqlState.HISTORY_GONE.error(
           "this cluster has to start again from a snapshot; start every node with an empty data folder, and run this again");
     }
-    LocalCluster.open(folder).clearForRestore();
     return false;
   }
 
   private void seed(Standby standby, ConfigFile source, ClusterConfig config, Duration limit) {
     ConfigFile own = cluster.target.file();
     Path folder = cluster.target.folder;
-    if (folder != null) {
-      LocalCluster local =
-          LocalCluster.existsIn(folder)
-              ? LocalCluster.open(folder)
-              : LocalCluster.create(folder, config);
-      if (local.isBeingRestored()) {
-        local.clearForRestore();
-      }
-      // So that clients need only another host after a promotion.
-      if (Files.exists(source.secrets().passwordFile())) {
-        TextFiles.write(own.secrets().passwordFile(), source.secrets().password() + "\n");
-      }
+    if (folder != null && !LocalCluster.existsIn(folder)) {
+      LocalCluster.create(folder, config);
     }
+    // The old data go only once a snapshot is whole, and a whole snapshot only for a newer one.
+    Path arriving = own.folder().resolve("standby-snapshot.part");
     Path snapshot = own.folder().resolve("standby-snapshot");
-    TextFiles.deleteTree(snapshot);
+    TextFiles.deleteTree(arriving);
     try {
       standby.holdHistory();
-      BackupLocation place = BackupLocation.of(snapshot.toString(), Map.of());
-      CatalogState taken = Backup.take(source, place, ClusterCommand::tell).state();
-      Restore restore = new Restore(place, config, state -> standby.firstState(state, taken));
-      System.out.println("starting from " + restore.describe());
-      cluster.build(restore, config);
-      new Formation(own).end();
-    } finally {
+      CatalogState taken = Backup.take(source, place(arriving), ClusterCommand::tell).state();
+      try (var _ = lockRole(own)) {
+        if (folder != null && isFormed() && report().site().takesWrites()) {
+          throw SqlState.CANCELLED.error("this cluster has been promoted meanwhile");
+        }
+        replace(snapshot, arriving);
+        if (folder != null) {
+          clear(LocalCluster.open(folder), source);
+        }
+        Restore restore =
+            new Restore(place(snapshot), config, state -> standby.firstState(state, taken));
+        System.out.println("starting from " + restore.describe());
+        cluster.build(restore, config);
+        new Formation(own).end();
+      }
       TextFiles.deleteTree(snapshot);
+    } finally {
+      TextFiles.deleteTree(arriving);
     }
     try (Operator operator = new Operator(own, ClusterCommand::tell)) {
       if (!standby.awaitCaughtUp(operator, limit)) {
@@ -151,9 +221,44 @@ final class StandbyCommand implements Runnable {
     }
   }
 
+  private static BackupLocation place(Path folder) {
+    return BackupLocation.of(folder.toString(), Map.of());
+  }
+
+  private static void replace(Path old, Path by) {
+    TextFiles.deleteTree(old);
+    try {
+      Files.move(by, old);
+    } catch (IOException e) {
+      throw TextFiles.failure("rename", by, e);
+    }
+  }
+
+  private static void clear(LocalCluster local, ConfigFile primary) {
+    if (local.isFormed() || local.isBeingRestored()) {
+      local.clearForRestore();
+    }
+    // So that clients need only another host after a promotion.
+    if (Files.exists(primary.secrets().passwordFile())) {
+      TextFiles.write(
+          ConfigFile.in(local.folder()).secrets().passwordFile(),
+          primary.secrets().password() + "\n");
+    }
+  }
+
+  /** Keeps a promotion and the deletion of a standby's data apart. */
+  private static FolderLock lockRole(ConfigFile file) {
+    return FolderLock.tryOn(file.folder().resolve("promotion-lock"))
+        .orElseThrow(
+            () ->
+                SqlState.OBJECT_IN_USE.error(
+                    "this standby is being promoted, or is starting from a snapshot; try again once that has ended"));
+  }
+
   /** {@code cluster promote}. */
   static void promote(ConfigFile file, boolean agreed) {
-    try (Operator operator = new Operator(file, ClusterCommand::tell)) {
+    try (Operator operator = new Operator(file, ClusterCommand::tell);
+        var _ = lockRole(file)) {
       ReviewedPlan reviewed = ReviewedPlan.ofPromotion(file);
       Promotion plan = Promotion.plan(operator).orElse(null);
       if (plan == null) {
@@ -173,6 +278,9 @@ final class StandbyCommand implements Runnable {
         System.out.println("promoted at delta " + plan.carryOut());
       }
       reviewed.forget();
+      if (LocalCluster.existsIn(file.folder())) {
+        LocalCluster.open(file.folder()).standbyWatcher().retire();
+      }
     }
   }
 }

@@ -73,6 +73,11 @@ public final class Cores {
     return Linux.IS_RUNNING ? Linux.affinityOf((int) ProcessHandle.current().pid()) : new BitSet();
   }
 
+  /** Whether the machine's threads want over half of the calling thread's cores just now. */
+  static boolean areMostlyBusy() {
+    return Linux.IS_RUNNING && Linux.runnableThreads() - 1 > allowed() / 2;
+  }
+
   public int sparedCount() {
     return spared.cardinality();
   }

@@ -21,10 +21,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The system calls that Java has no way to make. Each says whether the system agreed. */
 public final class Linux {
+  private static final Pattern RUNNABLE = Pattern.compile("(\\d{1,9})/");
+
   /** Nothing else here may be used unless this is true. */
   public static final boolean IS_RUNNING = System.getProperty("os.name").equals("Linux");
 
@@ -187,6 +191,16 @@ public final class Linux {
       }
     }
     return names;
+  }
+
+  /** How many threads of the machine, the caller included, want a core now; 0 if that is hidden. */
+  static int runnableThreads() {
+    try {
+      Matcher count = RUNNABLE.matcher(Files.readString(Path.of("/proc/loadavg"), ISO_8859_1));
+      return count.find() ? Integer.parseInt(count.group(1)) : 0;
+    } catch (IOException hidden) {
+      return 0;
+    }
   }
 
   /**

@@ -5,9 +5,11 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects garbage while a process has no bulk work in hand, so that the next burst finds room in
@@ -24,6 +26,12 @@ final class LullCollector {
   private static final double GARBAGE_AFTER_BURST = 1.0 / 3;
 
   private static final double GARBAGE_AT_LEISURE = 0.1;
+
+  /** With this share of the heap in use, a collection no longer waits for other processes. */
+  private static final double TOO_FULL_TO_WAIT = 0.7;
+
+  /** Others may rest for a moment between the steps of one write. */
+  private static final int CALM_TICKS = 2;
 
   /** Background work may wait long for a core before it reaches a yield point, or have none. */
   private static final int MOST_TICKS_TO_STOP = 10;
@@ -57,6 +65,12 @@ final class LullCollector {
   private long lastActiveAt;
   private long leastUsed;
   private long nextAt;
+  private volatile @Nullable BooleanSupplier othersAreBusy;
+
+  /** Whether the collection after a burst is waiting for other processes. */
+  private boolean isPutOff;
+
+  private int calmTicks;
 
   /** For this process's heap. */
   LullCollector(Supplier<Activity> activity, IntSupplier backgroundTasks) {
@@ -90,6 +104,11 @@ final class LullCollector {
     Thread.ofPlatform().daemon().name("lull-collector").start(watch);
   }
 
+  /** For a process whose part of a write ends while others still fill the cores. */
+  void waitWhile(BooleanSupplier othersBusy) {
+    othersAreBusy = othersBusy;
+  }
+
   /** Waits out a collection. A thread that waits is at a safepoint already, and needs no core. */
   void giveWay() {
     if (collecting.isLocked()) {
@@ -100,19 +119,29 @@ final class LullCollector {
   void tick() {
     Activity now = activity.get();
     long began = nanoTime.getAsLong();
-    boolean followsBurst = last == Activity.COMPUTING && now != Activity.COMPUTING;
+    boolean followsBurst = (isPutOff || last == Activity.COMPUTING) && now != Activity.COMPUTING;
     last = now;
     lastActiveAt = now == Activity.NOTHING ? lastActiveAt : began;
     long used = heap.usedBytes();
     leastUsed = Math.min(leastUsed, used);
     double garbage = (double) (used - leastUsed) / heap.mostBytes();
-    boolean isDue =
-        followsBurst
-            ? garbage > GARBAGE_AFTER_BURST
-            : garbage > GARBAGE_AT_LEISURE && began - lastActiveAt >= LONG_LULL.toNanos();
+    boolean isOwed = followsBurst && garbage > GARBAGE_AFTER_BURST;
+    boolean isLongLull = began - lastActiveAt >= LONG_LULL.toNanos();
+    calmTicks = isPutOff ? calmTicks : 0;
+    isPutOff = isOwed && used < TOO_FULL_TO_WAIT * heap.mostBytes() && !othersRest();
+    boolean isDue = isOwed && !isPutOff || isLongLull && garbage > GARBAGE_AT_LEISURE;
     if (isDue && began - nextAt >= 0) {
       Locks.holding(collecting, this::collect);
     }
+  }
+
+  private boolean othersRest() {
+    BooleanSupplier busy = othersAreBusy;
+    if (busy == null) {
+      return true;
+    }
+    calmTicks = busy.getAsBoolean() ? 0 : calmTicks + 1;
+    return calmTicks >= CALM_TICKS;
   }
 
   private void collect() {

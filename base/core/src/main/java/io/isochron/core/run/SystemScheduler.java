@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -116,6 +117,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     if (!placement.equals(Cores.UNMANAGED)) {
       collector.start();
     }
+  }
+
+  /** Puts off the collection after a burst while a write is open, or the machine is busy. */
+  public void collectAfterWrites(BooleanSupplier isOpen) {
+    collector.waitWhile(() -> isOpen.getAsBoolean() || Cores.areMostlyBusy());
   }
 
   /** Whether a write or a scan is using a thread just now. */

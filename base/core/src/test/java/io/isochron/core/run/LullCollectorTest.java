@@ -6,6 +6,7 @@ import static io.isochron.core.run.LullCollector.Activity.STAGING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class LullCollectorTest implements LullCollector.Heap {
@@ -50,6 +51,35 @@ class LullCollectorTest implements LullCollector.Heap {
     assertThat(collections).isZero();
     tick(NOTHING);
     assertThat(collections).isOne();
+  }
+
+  @Test
+  void aGatewayCollectsOnceOthersHaveFinishedTheWriteToo() {
+    AtomicBoolean othersAreBusy = new AtomicBoolean();
+    collector.waitWhile(othersAreBusy::get);
+    used = 500;
+    tick(COMPUTING);
+    for (int i = 0; i < 10; i++) {
+      othersAreBusy.set(i % 2 == 1);
+      tick(NOTHING);
+    }
+    assertThat(collections).isZero();
+    othersAreBusy.set(false);
+    tick(NOTHING, NOTHING);
+    assertThat(collections).isOne();
+  }
+
+  @Test
+  void neitherAFullHeapNorALongLullWaitsForOthers() {
+    collector.waitWhile(() -> true);
+    used = 800;
+    tick(COMPUTING, NOTHING);
+    assertThat(collections).isOne();
+    used = 500;
+    tick(COMPUTING, NOTHING);
+    now += LullCollector.LONG_LULL.toNanos();
+    tick(NOTHING);
+    assertThat(collections).isEqualTo(2);
   }
 
   @Test

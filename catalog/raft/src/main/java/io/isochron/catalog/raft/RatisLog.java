@@ -8,8 +8,8 @@ import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.wire.Beacon;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
-import io.isochron.catalog.wire.Standing;
 import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.disk.SystemErrors;
 import io.isochron.core.error.IsochronException;
@@ -347,7 +347,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
   @Override
   public Replicated replicated() {
     long term = term();
-    Standing.Lead lead = lead(term);
+    ProbeReply.Lead lead = lead(term);
     Replicated least = new Replicated(lead == null ? 0 : lead.committed(), name());
     for (String voter : voters().all().keySet()) {
       long held = voter.equals(name()) ? synced() : heldBy(voter);
@@ -431,12 +431,12 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
    * Ratis raises its term before it steps down, so its role alone might be that of an older term.
    */
   @Override
-  public Standing.@Nullable Lead lead(long term) {
+  public ProbeReply.@Nullable Lead lead(long term) {
     if (machine.ledTerm() != term || !isLeader()) {
       return null;
     }
     long committed = division.getRaftLog().getLastCommittedIndex();
-    return new Standing.Lead(committed, voters().names());
+    return new ProbeReply.Lead(committed, voters().names());
   }
 
   @Override

@@ -1,6 +1,6 @@
 package io.isochron.catalog.raft;
 
-import io.isochron.catalog.wire.Standing;
+import io.isochron.catalog.wire.ProbeReply;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -57,8 +57,8 @@ public record Voters(long index, Map<String, String> current, Map<String, String
         .build();
   }
 
-  Standing.Electorate names() {
-    return new Standing.Electorate(index, current.keySet(), former.keySet());
+  ProbeReply.Electorate names() {
+    return new ProbeReply.Electorate(index, current.keySet(), former.keySet());
   }
 
   /** Everyone who has a vote. */

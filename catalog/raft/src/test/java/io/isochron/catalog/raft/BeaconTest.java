@@ -8,7 +8,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.Beacon;
-import io.isochron.catalog.wire.Standing;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.SharedWords;
 import io.isochron.core.schema.Column;
@@ -118,7 +118,7 @@ class BeaconTest {
           "the leader shows its four voters",
           () -> {
             String leader = members.leaderAmong(Members.FIVE);
-            Standing.Lead lead = members.probe(leader, 0).lead();
+            ProbeReply.Lead lead = members.probe(leader, 0).lead();
             return lead != null
                 && lead.voters().current().size() == 4
                 && beaconOf(members, leader).votersIndex() == lead.voters().index();

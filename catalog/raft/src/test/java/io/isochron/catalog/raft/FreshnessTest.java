@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.wire.Standing;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.core.run.Futures;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,7 +34,7 @@ class FreshnessTest {
     members.await(
         "the logs are level",
         () -> {
-          Standing.Lead lead = members.probe(members.leaderAmong(names), 0).lead();
+          ProbeReply.Lead lead = members.probe(members.leaderAmong(names), 0).lead();
           Futures.join(catalog.fresh(PATIENCE));
           return lead != null
               && names.stream().allMatch(it -> members.probe(it, lead.committed()).quiet());
@@ -60,9 +60,11 @@ class FreshnessTest {
       assertThat(members.probe(deposed, 0).lead()).as("its claim to lead").isNotNull();
       assertThat(queued).isNotDone();
 
-      members.mend(
-          "gateway-1",
-          without(THREE, deposed, members.leaderAmong(without(THREE, deposed))).getFirst());
+      // A follower that reached the new leader would be a detour to the right answer.
+      String leader = members.leaderAmong(without(THREE, deposed));
+      String follower = without(THREE, deposed, leader).getFirst();
+      members.cut(follower, List.of(leader));
+      members.mend("gateway-1", follower);
       assertCannotTell(stranded);
       members.heal();
       assertThat(Futures.join(queued).lastDelta()).isEqualTo(deltas);

@@ -12,7 +12,7 @@ import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Followed;
-import io.isochron.catalog.wire.Standing;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -62,7 +62,7 @@ final class Members implements AutoCloseable {
     final Scheduler scheduler = new SystemScheduler(2, halts::add);
     final NettyNetwork port;
     volatile boolean dead;
-    volatile Standing frozen;
+    volatile ProbeReply frozen;
     volatile AutoCloseable program = () -> {};
 
     Run(String name) {
@@ -91,7 +91,7 @@ final class Members implements AutoCloseable {
                   : answer(method, handler, request));
     }
 
-    @SuppressWarnings("unchecked") // The probe's reply is a Standing.
+    @SuppressWarnings("unchecked") // The probe's reply is a ProbeReply.
     private <Q, R> CompletableFuture<R> answer(
         Method<Q, R> method, Function<Q, CompletableFuture<R>> handler, Q request) {
       return frozen != null && method.equals(CatalogMethods.PROBE)
@@ -339,7 +339,7 @@ final class Members implements AutoCloseable {
     cuts.remove(List.of(other, address(one)));
   }
 
-  Standing probe(String name, long committed) {
+  ProbeReply probe(String name, long committed) {
     UUID cluster = Futures.join(member(name).clusterId());
     return Futures.join(
         call(name, CatalogMethods.PROBE, new CatalogMethods.Probe(cluster, committed, 0)));

@@ -81,7 +81,7 @@ class SparesTest {
       awaitSpare(members, catalog, cut);
       members.assertHolds(catalog, deltas);
       assertThat(catalog.events(0, members.deadline()))
-          .extracting(event -> event.deed().kind())
+          .extracting(event -> event.action().kind())
           .containsSubsequence("demote_node", "promote_node");
     }
   }

@@ -1,7 +1,7 @@
 package io.isochron.catalog.client;
 
 import io.isochron.catalog.wire.Beacon;
-import io.isochron.catalog.wire.Standing;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.core.run.MemoryFile;
 import io.isochron.core.run.SharedWords;
 import java.util.HashMap;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Beacons {
   /** A leader that a probe has confirmed, and the beacons of those who confirmed it. */
-  record Quorum(long term, Standing.Lead lead, Beacon.View leader, List<Beacon.View> all) {
+  record Quorum(long term, ProbeReply.Lead lead, Beacon.View leader, List<Beacon.View> all) {
     boolean hasMovedOn() {
       return leader.entry() > lead.committed();
     }
@@ -38,7 +38,7 @@ final class Beacons {
   private final Map<String, Tried> byMember = new ConcurrentHashMap<>();
 
   /** Null unless enough of those who answered have beacons here. */
-  @Nullable Quorum quorumOf(Standing leader, Standing.Lead lead, List<Standing> answers) {
+  @Nullable Quorum quorumOf(ProbeReply leader, ProbeReply.Lead lead, List<ProbeReply> answers) {
     Beacon.View leaders = viewOf(leader).orElse(null);
     if (leaders == null) {
       return null;
@@ -52,7 +52,7 @@ final class Beacons {
         : null;
   }
 
-  private Optional<Beacon.View> viewOf(Standing answer) {
+  private Optional<Beacon.View> viewOf(ProbeReply answer) {
     MemoryFile.Name name = answer.beacon();
     if (name == null) {
       return Optional.empty();

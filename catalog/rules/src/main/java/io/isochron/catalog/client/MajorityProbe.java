@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
-import io.isochron.catalog.wire.Standing;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MedianLatency;
 import io.isochron.core.run.Scheduler;
@@ -52,7 +52,7 @@ final class MajorityProbe implements Freshness {
   private record Nearby(Beacons.Quorum quorum, long since) {}
 
   /** A committed place in the log, with the voters there and a state that holds all before it. */
-  private record Anchor(long committed, Standing.Electorate voters, Proof state) {}
+  private record Anchor(long committed, ProbeReply.Electorate voters, Proof state) {}
 
   private static final class Member {
     final String address;
@@ -164,7 +164,7 @@ final class MajorityProbe implements Freshness {
   }
 
   /** What a leader has committed stays so, even if it has been deposed. */
-  private void learn(Standing.Lead lead, Proof state) {
+  private void learn(ProbeReply.Lead lead, Proof state) {
     Anchor old = newest.get();
     if (lead.voters().index() <= lead.committed()
         && (old == null || old.committed() < lead.committed())) {
@@ -172,7 +172,7 @@ final class MajorityProbe implements Freshness {
     }
   }
 
-  private static Proof proofBy(Standing leader) {
+  private static Proof proofBy(ProbeReply leader) {
     return new Proof(leader.stateIndex(), leader.readIndex(), leader.changes());
   }
 
@@ -220,7 +220,7 @@ final class MajorityProbe implements Freshness {
           _ -> hear(member, null));
     }
 
-    private void hear(Member member, @Nullable Standing answer) {
+    private void hear(Member member, @Nullable ProbeReply answer) {
       long now = clock.nanoTime();
       member.unanswered.decrementAndGet();
       member.owesSince = now;
@@ -240,11 +240,11 @@ final class MajorityProbe implements Freshness {
       }
     }
 
-    private void count(Member member, Standing answer) {
+    private void count(Member member, ProbeReply answer) {
       if (answer.lead() != null) {
         learn(answer.lead(), proofBy(answer));
       }
-      Standing confirmed;
+      ProbeReply confirmed;
       boolean quiet;
       synchronized (this) {
         tally.add(answer);
@@ -269,7 +269,7 @@ final class MajorityProbe implements Freshness {
     }
 
     /** The leader, and the first to answer of the others, as far as it needs them. */
-    private List<Member> fewestOf(Standing confirmed) {
+    private List<Member> fewestOf(ProbeReply confirmed) {
       return tally.supporters(confirmed).stream().mapToObj(answered::get).toList();
     }
   }

@@ -1,6 +1,6 @@
 package io.isochron.catalog.client;
 
-import io.isochron.catalog.wire.Standing;
+import io.isochron.catalog.wire.ProbeReply;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -12,19 +12,19 @@ import org.jspecify.annotations.Nullable;
  * docs/latest-delta.md} argues each. One thread at a time.
  */
 final class Tally {
-  private final List<Standing> answers = new ArrayList<>();
+  private final List<ProbeReply> answers = new ArrayList<>();
 
-  void add(Standing answer) {
+  void add(ProbeReply answer) {
     answers.add(answer);
   }
 
-  List<Standing> answers() {
+  List<ProbeReply> answers() {
     return answers;
   }
 
   /** A leader that nobody can have replaced, since a majority of its voters knows no later term. */
-  @Nullable Standing confirmedLeader() {
-    for (Standing leader : answers) {
+  @Nullable ProbeReply confirmedLeader() {
+    for (ProbeReply leader : answers) {
       if (leader.lead() != null
           && agree(leader.lead().voters(), it -> it.term() <= leader.term())) {
         return leader;
@@ -36,7 +36,7 @@ final class Tally {
   /**
    * The positions among the answers of a confirmed leader, and of the first few that confirm it.
    */
-  BitSet supporters(Standing leader) {
+  BitSet supporters(ProbeReply leader) {
     BitSet chosen = new BitSet();
     chosen.set(answers.indexOf(leader));
     Tally few = new Tally();
@@ -54,14 +54,14 @@ final class Tally {
    * Whether nothing can have committed after the index that the probe named, since a majority of
    * the voters at that index holds nothing later.
    */
-  boolean isQuiet(Standing.Electorate voters) {
-    return agree(voters, Standing::quiet);
+  boolean isQuiet(ProbeReply.Electorate voters) {
+    return agree(voters, ProbeReply::quiet);
   }
 
-  private boolean agree(Standing.Electorate voters, Predicate<Standing> agrees) {
+  private boolean agree(ProbeReply.Electorate voters, Predicate<ProbeReply> agrees) {
     return voters.carries(
         voter -> {
-          for (Standing answer : answers) {
+          for (ProbeReply answer : answers) {
             if (answer.member().equals(voter) && agrees.test(answer)) {
               return true;
             }

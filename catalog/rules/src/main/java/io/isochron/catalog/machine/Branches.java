@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Access;
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Branch;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Edits;
 import io.isochron.catalog.state.NameLock;
 import io.isochron.catalog.state.OpenWrite;
@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 import org.pcollections.TreePVector;
 
 /**
@@ -100,6 +101,8 @@ public final class Branches {
 
   private static CatalogState over(CatalogState state, Branch branch, long lastDelta) {
     Draft draft = new Draft(state, state.index(), state.stampedAt(), true, Labels.NONE);
+    draft.consumers =
+        TreePMap.empty(); // So that a standby hides no truncation from the next edits.
     Diffs.apply(draft, branch);
     return state.withDefinitions(lastDelta, draft.tables, draft.tags, draft.views, draft.state());
   }
@@ -112,7 +115,7 @@ public final class Branches {
     boolean makesDelta = branch.edits().makeDelta();
     CatalogState seen = over(draft.before, branch, ownDelta);
     Set<NameLock> locks = new LinkedHashSet<>(locksOfAbsent(seen, write, define.absent()));
-    List<Deed> events = new ArrayList<>();
+    List<AuditEvent> events = new ArrayList<>();
     PSortedMap<Integer, Table> created = Draft.persistent(branch.created());
     for (Command.As part : define.parts()) {
       Format2Definitions.requireFree(draft.before, 0, part);
@@ -123,7 +126,7 @@ public final class Branches {
       Step step = scratch.finish();
       locks.addAll(NameLocks.between(seen, step.state()));
       locks.addAll(NameLocks.ofSettings(command, seen));
-      step.events().forEach(event -> events.add(event.deed()));
+      step.events().forEach(event -> events.add(event.action()));
       for (int id : Diffs.removed(step.state().tables(), seen.tables())) {
         created = created.plus(id, scratch.table(id));
       }
@@ -237,7 +240,7 @@ public final class Branches {
       long step,
       Edits edits,
       List<NameLock> locks,
-      List<Deed> events,
+      List<AuditEvent> events,
       Map<Integer, Table> created) {
     long bytes =
         EDITS.inFormat(draft.entryFormat).encode(edits).length
@@ -319,7 +322,7 @@ public final class Branches {
       Columns.requireRoom(draft);
     }
     Writes.endUnpermitted(draft);
-    for (Deed event : branch.events()) {
+    for (AuditEvent event : branch.events()) {
       draft.recorder.add(write.user(), event, KINDS_OF_DELTAS.contains(event.kind()));
     }
     return names;

@@ -1,7 +1,7 @@
 package io.isochron.catalog.machine;
 
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
@@ -45,7 +45,7 @@ final class ClusterVersion {
               .formatted(draft.formatVersion, version, String.join(", ", behind)));
     }
     draft.recorder.addByOperator(
-        Deed.of(
+        AuditEvent.of(
             "upgrade",
             "cluster " + draft.clusterId,
             "from version %d to %d".formatted(draft.formatVersion, version)));

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.state.Age;
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Namespace;
@@ -141,12 +141,25 @@ final class Consumers {
     }
   }
 
+  /**
+   * Up to where a user's truncation may delete at once. What a standby has yet to read only becomes
+   * unreadable, and is given up later. A branch notes the whole truncation, for its commit.
+   */
+  static long deletable(Draft draft, Table table, long floor) {
+    return draft.isInBranch() || draft.site.upstream() != null
+        ? floor
+        : draft.consumers.values().stream()
+            .filter(it -> it.keepsStored(table))
+            .mapToLong(NamedConsumer::oldestNeeded)
+            .reduce(floor, Math::min);
+  }
+
   private static void put(Draft draft, NamedConsumer consumer) {
     draft.consumers = draft.consumers.plus(consumer.name(), consumer);
   }
 
   private static void record(Draft draft, Rights rights, String kind, NamedConsumer consumer) {
     String detail = "at delta %d, max_lag: %s".formatted(consumer.delta(), consumer.maxLag());
-    draft.recorder.add(rights.user(), Deed.of(kind, consumer.name(), detail));
+    draft.recorder.add(rights.user(), AuditEvent.of(kind, consumer.name(), detail));
   }
 }

@@ -176,7 +176,8 @@ final class Diffs {
                 table.history().withPolicies(edit.hotFor(), edit.retainFor(), edit.passesTags()));
     draft.put(edit.fate() == Fate.DROPPED ? table.droppedBy(delta) : table);
     if (edit.truncatedTo() != 0) {
-      Retention.raise(draft, draft.table(id), edit.truncatedTo(), edit.truncatedTo());
+      long deletable = Consumers.deletable(draft, draft.table(id), edit.truncatedTo());
+      Retention.raise(draft, draft.table(id), edit.truncatedTo(), deletable);
     }
   }
 

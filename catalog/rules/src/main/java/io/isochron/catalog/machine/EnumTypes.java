@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.TypeChange;
-import io.isochron.catalog.state.Deed;
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.UserType;
@@ -186,14 +186,15 @@ final class EnumTypes {
     }
   }
 
-  static Deed deed(Command.ChangeType command) {
+  static AuditEvent action(Command.ChangeType command) {
     String name = command.name();
     return switch (command.change()) {
-      case TypeChange.Create it -> Deed.of("create_type", name, String.join(", ", it.labels()));
-      case TypeChange.AddLabel it -> Deed.of("alter_type", name, "add value " + it.label());
-      case TypeChange.Rename it -> Deed.of("alter_type", name, "rename to " + it.to());
-      case TypeChange.SetOwner it -> Deed.of("alter_type", name, "give to " + it.user());
-      case TypeChange.Drop _ -> Deed.of("drop_type", name, "");
+      case TypeChange.Create it ->
+          AuditEvent.of("create_type", name, String.join(", ", it.labels()));
+      case TypeChange.AddLabel it -> AuditEvent.of("alter_type", name, "add value " + it.label());
+      case TypeChange.Rename it -> AuditEvent.of("alter_type", name, "rename to " + it.to());
+      case TypeChange.SetOwner it -> AuditEvent.of("alter_type", name, "give to " + it.user());
+      case TypeChange.Drop _ -> AuditEvent.of("drop_type", name, "");
     };
   }
 }

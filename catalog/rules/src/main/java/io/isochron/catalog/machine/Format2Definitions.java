@@ -10,7 +10,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
-import io.isochron.catalog.Premise;
+import io.isochron.catalog.Precondition;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
@@ -49,21 +49,22 @@ final class Format2Definitions {
 
   /** Runs each definition in a draft of its own, over the one before. */
   static Step runTogether(Draft first, Boot sender, Command.Together together) {
-    Premise premise = together.premise();
-    if (premise != null && !premise.holdsIn(first.before)) {
+    Precondition precondition = together.precondition();
+    if (precondition != null && !precondition.holdsIn(first.before)) {
       throw SqlState.ROLLED_BACK.error(
           "other connections kept changing what these definitions rest on, and nothing was saved; try again");
     }
     together.holds().forEach(hold -> Commits.end(first, sender, hold));
-    if (premise == null) { // Otherwise their rehearsal has seen every reservation that matters.
+    if (precondition
+        == null) { // Otherwise their rehearsal has seen every reservation that matters.
       together.parts().forEach(part -> requireFree(first.before, 0, part));
     }
-    long known = premise == null ? Long.MAX_VALUE : premise.lastDelta();
+    long known = precondition == null ? Long.MAX_VALUE : precondition.lastDelta();
     LongUnaryOperator real =
         delta -> delta > known ? delta - known + first.before.lastDelta() : delta;
     List<DeltaRecord> deltas = new ArrayList<>();
     List<EventRecord> events = new ArrayList<>();
-    first.committing = premise == null ? 0 : premise.write();
+    first.committing = precondition == null ? 0 : precondition.write();
     Draft draft = first;
     for (Command.As part : together.parts()) {
       draft = draft.next();
@@ -85,7 +86,7 @@ final class Format2Definitions {
       events.addAll(step.events());
     }
     Step last = draft.finish();
-    if (premise == null) {
+    if (precondition == null) {
       requireViewsKept(first.before, last.state(), 0);
     }
     return new Step(last.state(), last.outcome(), deltas, events);
@@ -206,8 +207,8 @@ final class Format2Definitions {
       Writes.end(draft, own);
     }
     Undo undo = write.undo();
-    Premise premise = Premise.of(draft.before, undo.unchangedSince(), 0);
-    if (!premise.holdsIn(draft.before)) {
+    Precondition precondition = Precondition.of(draft.before, undo.unchangedSince(), 0);
+    if (!precondition.holdsIn(draft.before)) {
       return leave(draft, "a write that it joined has committed rows under them");
     }
     List<Command.As> parts =
@@ -215,7 +216,7 @@ final class Format2Definitions {
             .map(it -> new Command.As(write.user(), sparingTags(it, undo, draft), write.openedAt()))
             .toList();
     try {
-      return runTogether(draft, sender, new Command.Together(parts, List.of(), premise, null));
+      return runTogether(draft, sender, new Command.Together(parts, List.of(), precondition, null));
     } catch (IsochronException refusal) {
       return leave(draft, refusal.getMessage());
     }

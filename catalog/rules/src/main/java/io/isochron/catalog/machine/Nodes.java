@@ -1,8 +1,8 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.Boot;
-import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
@@ -56,7 +56,7 @@ final class Nodes {
         Stream.concat(draft.recoveries.stream(), Stream.of(draft.before.lastDelta())).toList();
     Sites.recover(draft, recover);
     draft.recorder.addOnceTimed(
-        Deed.of(
+        AuditEvent.of(
             "recover",
             "cluster " + draft.clusterId,
             draft.site.upstream() != null
@@ -81,7 +81,7 @@ final class Nodes {
       beginRun(draft, node, false);
       if (node.role().equals(Node.CATALOG) && !members.contains(node.name())) {
         draft.forgetNode(node.name());
-        draft.recorder.addOnceTimed(Deeds.about(node, "remove_node"));
+        draft.recorder.addOnceTimed(AuditEvents.about(node, "remove_node"));
       }
     }
     recover.configured().forEach(node -> readmit(draft, node));
@@ -101,7 +101,7 @@ final class Nodes {
         .forEach(other -> draft.put(other.withoutAddress()));
     if (draft.nodes.values().stream().noneMatch(other -> other.address().equals(node.address()))) {
       admit(draft, node);
-      draft.recorder.addOnceTimed(Deeds.about(node, "add_node"));
+      draft.recorder.addOnceTimed(AuditEvents.about(node, "add_node"));
     }
   }
 
@@ -127,7 +127,7 @@ final class Nodes {
   static void join(Draft draft, Node node) {
     admit(draft, node);
     if (!draft.before.nodes().containsKey(node.name())) {
-      draft.recorder.addByOperator(Deeds.about(node, "add_node"));
+      draft.recorder.addByOperator(AuditEvents.about(node, "add_node"));
     }
   }
 
@@ -135,7 +135,8 @@ final class Nodes {
     Node node = draft.node(mark.member());
     if (node.spare() != mark.spare()) {
       draft.put(node.asSpare(mark.spare()));
-      draft.recorder.add(null, Deeds.about(node, mark.spare() ? "demote_node" : "promote_node"));
+      draft.recorder.add(
+          null, AuditEvents.about(node, mark.spare() ? "demote_node" : "promote_node"));
     }
   }
 
@@ -143,7 +144,7 @@ final class Nodes {
     Node node = draft.nodes.get(name);
     if (node != null) {
       draft.forgetNode(name);
-      draft.recorder.addByOperator(Deeds.about(node, "remove_node"));
+      draft.recorder.addByOperator(AuditEvents.about(node, "remove_node"));
     }
   }
 
@@ -175,7 +176,7 @@ final class Nodes {
     draft.put(node.asLeaving());
     Tables.requireOtherHolders(draft, name);
     if (!node.leaving()) {
-      draft.recorder.addByOperator(Deeds.about(node, "retire_node"));
+      draft.recorder.addByOperator(AuditEvents.about(node, "retire_node"));
     }
   }
 

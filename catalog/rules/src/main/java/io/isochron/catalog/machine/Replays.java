@@ -205,8 +205,8 @@ final class Replays {
       draft.tags.values().forEach(tag -> forgetPurged(draft, tag));
     }
     for (EventRecord event : commit.events()) {
-      if (!event.deed().kind().endsWith("_node")) {
-        draft.recorder.add(event.user(), event.deed());
+      if (!event.action().kind().endsWith("_node")) {
+        draft.recorder.add(event.user(), event.action());
       }
     }
     Site.Upstream upstream = Sites.upstream(draft);
@@ -226,7 +226,7 @@ final class Replays {
             .map(
                 it ->
                     new EventRecord(
-                        it.number(), commit.stamp(), it.latestDelta(), it.user(), it.deed()))
+                        it.number(), commit.stamp(), it.latestDelta(), it.user(), it.action()))
             .toList());
   }
 

@@ -46,7 +46,7 @@ public final class RestoredState {
     ClusterVersion.adopt(old);
     Draft draft = new Draft(old, old.index() + 1, old.stampedAt(), true, _ -> Optional.empty());
 
-    draft.recorder.addOnceTimed(Deeds.restore(old.clusterId(), old.lastDelta(), clusterId));
+    draft.recorder.addOnceTimed(AuditEvents.restore(old.clusterId(), old.lastDelta(), clusterId));
     draft.clusterId = clusterId;
     draft.nodes = TreePMap.empty();
     draft.tables = TreePMap.empty();

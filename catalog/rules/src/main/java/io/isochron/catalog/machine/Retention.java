@@ -45,7 +45,8 @@ final class Retention {
           "the retain_history of \"%s\" has changed meanwhile".formatted(table.name()));
     }
     Consumers.requireNonePassed(draft, table, raise);
-    long kept = raise.byPolicy() == null ? raise.floor() : old.kept();
+    long kept =
+        raise.byPolicy() == null ? Consumers.deletable(draft, table, raise.floor()) : old.kept();
     Stream<Long> passed =
         TaggedDeltas.of(draft.before, table)
             .filter(delta -> old.floor() <= delta && delta < raise.floor());
@@ -110,7 +111,7 @@ final class Retention {
   /** A floor that rises at no user's command does so by the table's policy. */
   static void recordPolicy(Draft draft, Command.RaiseFloor raise) {
     draft.recorder.addByPolicy(
-        raise.table(), draft.stamp, Deeds.truncation(draft.table(raise.table())));
+        raise.table(), draft.stamp, AuditEvents.truncation(draft.table(raise.table())));
   }
 
   static void archive(Draft draft, Command.Archive archive) {

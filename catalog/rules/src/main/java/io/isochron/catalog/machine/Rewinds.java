@@ -33,7 +33,7 @@ final class Rewinds {
         draft.put(draft.table(table).withLock(0));
       }
     }
-    draft.recorder.keepAtCommit(write.id(), rewind.deeds());
+    draft.recorder.keepAtCommit(write.id(), rewind.events());
     draft.put(
         write
             .withClaim(List.copyOf(kept), rewind.label(), write.shared())

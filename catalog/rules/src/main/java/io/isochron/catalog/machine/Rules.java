@@ -92,7 +92,7 @@ public final class Rules {
         EnumTypes.requireCurrent(draft);
         Ownership.adopt(draft, as);
         Comments.follow(draft, as.command());
-        Deeds.of(as, draft).forEach(deed -> draft.recorder.add(as.user(), deed));
+        AuditEvents.of(as, draft).forEach(action -> draft.recorder.add(as.user(), action));
       }
       case Command.Decided decided -> {
         draft.decide(decided.known());
@@ -126,7 +126,7 @@ public final class Rules {
       case Command.CommitRows commit -> SmallCommits.commit(draft, sender, commit);
       case Command.WriteRows write -> SmallCommits.openAndCommit(draft, sender, write);
       case Command.Describe it ->
-          draft.recorder.addAtCommit(draft.write(it.write()).id(), it.deed());
+          draft.recorder.addAtCommit(draft.write(it.write()).id(), it.action());
       case Command.Abort abort -> Writes.end(draft, draft.write(abort.write()));
       case Command.CreateTable create -> Tables.create(draft, create);
       case Command.DropTable drop -> Tables.drop(draft, drop);

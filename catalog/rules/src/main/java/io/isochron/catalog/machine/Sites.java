@@ -3,9 +3,9 @@ package io.isochron.catalog.machine;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.SiteCommand;
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Lineage;
@@ -191,7 +191,7 @@ public final class Sites {
       draft.site = Site.PRIMARY;
       draft.skipAtNextDelta(promote.nextDelta());
       draft.recorder.addByOperator(
-          Deeds.restore(upstream.position().cluster(), last, draft.clusterId));
+          AuditEvents.restore(upstream.position().cluster(), last, draft.clusterId));
       Counters.skipLost(draft, 0);
     } else if (promote.kind() == SiteCommand.Promote.Kind.SWITCHOVER && !upstream.recovered()) {
       record(draft, DeltaRecord.PROMOTE, taken);
@@ -228,6 +228,6 @@ public final class Sites {
   }
 
   private static void record(Draft draft, String kind, String detail) {
-    draft.recorder.addByOperator(Deed.of(kind, "cluster " + draft.clusterId, detail));
+    draft.recorder.addByOperator(AuditEvent.of(kind, "cluster " + draft.clusterId, detail));
   }
 }

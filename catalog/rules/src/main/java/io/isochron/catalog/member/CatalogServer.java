@@ -19,8 +19,8 @@ import io.isochron.catalog.wire.CatalogMethods.Leading;
 import io.isochron.catalog.wire.CatalogMethods.News;
 import io.isochron.catalog.wire.CatalogMethods.Proposal;
 import io.isochron.catalog.wire.CatalogMethods.Query;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
-import io.isochron.catalog.wire.Standing;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
@@ -136,7 +136,7 @@ public final class CatalogServer {
   }
 
   private boolean mayVote(String member) {
-    Standing.Lead lead = log.lead(log.term());
+    ProbeReply.Lead lead = log.lead(log.term());
     return lead == null
         || lead.voters().current().contains(member)
         || lead.voters().former().contains(member);
@@ -165,22 +165,22 @@ public final class CatalogServer {
     return CompletableFuture.completedFuture(log.replicated());
   }
 
-  private CompletableFuture<Standing> stand(CatalogMethods.Probe probe) {
+  private CompletableFuture<ProbeReply> stand(CatalogMethods.Probe probe) {
     requireCluster(probe.clusterId());
     long term = log.term();
-    Standing.Lead lead = log.lead(term);
+    ProbeReply.Lead lead = log.lead(term);
     boolean quiet = log.isQuietAfter(probe.committed());
     Publisher.Published published = replica.publisher().published();
     // Once deposed, a member may take another leader's voters and commit index.
     long termAfter = log.term();
     return CompletableFuture.completedFuture(
-        new Standing(
+        new ProbeReply(
             name,
             termAfter,
             quiet,
             lead == null || termAfter != term
                 ? null
-                : new Standing.Lead(Math.min(lead.committed(), published.entry()), lead.voters()),
+                : new ProbeReply.Lead(Math.min(lead.committed(), published.entry()), lead.voters()),
             published.stateIndex(),
             published.readIndex(),
             replica.publisher().beacon().name(),

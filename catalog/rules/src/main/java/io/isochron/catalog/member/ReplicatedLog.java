@@ -2,8 +2,8 @@ package io.isochron.catalog.member;
 
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
-import io.isochron.catalog.wire.Standing;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,7 @@ public interface ReplicatedLog {
    * How far this member has committed, if it leads in {@code term} and has committed in it. The
    * answer means nothing unless {@link #term} is still the same afterwards.
    */
-  Standing.@Nullable Lead lead(long term);
+  ProbeReply.@Nullable Lead lead(long term);
 
   /**
    * Whether the log, committed or not, reaches this index and has no command and no start of a

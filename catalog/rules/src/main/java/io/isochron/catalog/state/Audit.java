@@ -15,8 +15,8 @@ import java.util.Map;
  */
 public record Audit(
     long lastEvent,
-    Map<Long, List<Deed>> ofWrites,
-    List<Deed> untimed,
+    Map<Long, List<AuditEvent>> ofWrites,
+    List<AuditEvent> untimed,
     Map<Integer, Instant> trimmedAt,
     List<String> formerNodes) {
   public static final Audit NONE = new Audit(0, Map.of(), List.of(), Map.of(), List.of());

@@ -19,7 +19,7 @@ public record Branch(
     long step,
     Edits edits,
     List<NameLock> locks,
-    List<Deed> events,
+    List<AuditEvent> events,
     Map<Integer, Table> created,
     long bytes) {
   public static final Branch EMPTY = new Branch(0, Edits.NONE, List.of(), List.of(), Map.of(), 0);

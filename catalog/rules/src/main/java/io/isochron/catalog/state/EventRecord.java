@@ -11,4 +11,4 @@ import org.jspecify.annotations.Nullable;
  * @param user null if a policy did it
  */
 public record EventRecord(
-    long number, Instant happenedAt, long latestDelta, @Nullable String user, Deed deed) {}
+    long number, Instant happenedAt, long latestDelta, @Nullable String user, AuditEvent action) {}

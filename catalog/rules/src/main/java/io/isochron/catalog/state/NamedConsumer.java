@@ -26,8 +26,19 @@ public record NamedConsumer(
   /** Also the most that a user may ask for on a table that is not their own. */
   public static final Age USUAL_MAX_LAG = new Age(7, ChronoUnit.DAYS);
 
+  public static final String STANDBY_PREFIX = "standby_";
+
   public boolean isOfCluster() {
     return tables.isEmpty();
+  }
+
+  public boolean isOfStandby() {
+    return isOfCluster() && name.startsWith(STANDBY_PREFIX);
+  }
+
+  /** Whether a table's history stays stored for it even below the floor. */
+  public boolean keepsStored(Table table) {
+    return isOfStandby() && table.lastDelta() > oldestNeeded();
   }
 
   /** The oldest delta that it will still read. */
@@ -51,7 +62,9 @@ public record NamedConsumer(
   /** A table whose floor has passed it, if there is one. */
   public Optional<Table> passedBy(CatalogState state) {
     return state.tables().values().stream()
-        .filter(table -> needsBefore(state, table, table.floor()))
+        .filter(
+            table ->
+                needsBefore(state, table, isOfStandby() ? table.history().kept() : table.floor()))
         .findFirst();
   }
 

@@ -68,7 +68,7 @@ public record Site(
           ? null
           : trouble.message()
               + (needsSnapshot()
-                  ? "; run `isochron standby` again, which starts from a new snapshot"
+                  ? "; a local standby that has only fallen behind starts again by itself, and for any other, run `isochron standby` again, which starts from a new snapshot"
                   : "");
     }
 

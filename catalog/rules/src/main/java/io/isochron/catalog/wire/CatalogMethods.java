@@ -62,8 +62,8 @@ public final class CatalogMethods {
       Method.of("catalog.preview", Lane.CONTROL, Preview.class, Done.class);
 
   /** Answered by every member that has passed its start gate, whether or not it leads. */
-  public static final Method<Probe, Standing> PROBE =
-      Method.of("catalog.probe", Lane.LOOKUP, Probe.class, Standing.class);
+  public static final Method<Probe, ProbeReply> PROBE =
+      Method.of("catalog.probe", Lane.LOOKUP, Probe.class, ProbeReply.class);
 
   public static final Method<Search, Found> HISTORY =
       Method.of("catalog.history", Lane.CONTROL, Search.class, Found.class);
@@ -100,8 +100,8 @@ public final class CatalogMethods {
       Method.of("catalog.echo", Lane.CONTROL, Done.class, Done.class);
 
   /** The voters as a member last heard of them, even at its start gate. */
-  public static final Method<Done, Standing.Electorate> VOTERS =
-      Method.of("catalog.voters", Lane.CONTROL, Done.class, Standing.Electorate.class);
+  public static final Method<Done, ProbeReply.Electorate> VOTERS =
+      Method.of("catalog.voters", Lane.CONTROL, Done.class, ProbeReply.Electorate.class);
 
   /** Answered by every member, which from then on waits for those named too at its start gate. */
   public static final Method<Introduction, Done> INTRODUCE =

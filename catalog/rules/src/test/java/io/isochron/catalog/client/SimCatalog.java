@@ -10,8 +10,8 @@ import io.isochron.catalog.member.Previews;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
-import io.isochron.catalog.wire.Standing;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
@@ -103,9 +103,10 @@ final class SimCatalog {
     }
 
     @Override
-    public Standing.Lead lead(long inTerm) {
+    public ProbeReply.Lead lead(long inTerm) {
       return believesItLeads
-          ? new Standing.Lead(applied, new Standing.Electorate(1, new TreeSet<>(MEMBERS), Set.of()))
+          ? new ProbeReply.Lead(
+              applied, new ProbeReply.Electorate(1, new TreeSet<>(MEMBERS), Set.of()))
           : null;
     }
 

@@ -2,9 +2,9 @@ package io.isochron.catalog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.wire.ProbeReply;
+import io.isochron.catalog.wire.ProbeReply.Electorate;
 import io.isochron.catalog.wire.RecentChanges;
-import io.isochron.catalog.wire.Standing;
-import io.isochron.catalog.wire.Standing.Electorate;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -13,18 +13,18 @@ class TallyTest {
   private static final Electorate JOINT =
       new Electorate(2, Set.of("a", "d", "e"), Set.of("a", "b", "c"));
 
-  private static Standing leader(String name, long term, Electorate voters) {
-    return new Standing(
-        name, term, false, new Standing.Lead(9, voters), 7, 7, null, RecentChanges.ANY);
+  private static ProbeReply leader(String name, long term, Electorate voters) {
+    return new ProbeReply(
+        name, term, false, new ProbeReply.Lead(9, voters), 7, 7, null, RecentChanges.ANY);
   }
 
-  private static Standing follower(String name, long term) {
-    return new Standing(name, term, true, null, 0, 0, null, RecentChanges.ANY);
+  private static ProbeReply follower(String name, long term) {
+    return new ProbeReply(name, term, true, null, 0, 0, null, RecentChanges.ANY);
   }
 
-  private static Tally of(Standing... answers) {
+  private static Tally of(ProbeReply... answers) {
     Tally tally = new Tally();
-    for (Standing answer : answers) {
+    for (ProbeReply answer : answers) {
       tally.add(answer);
     }
     return tally;
@@ -32,7 +32,7 @@ class TallyTest {
 
   @Test
   void aLeaderNeedsAMajorityThatKnowsNoLaterTerm() {
-    Standing leader = leader("a", 5, THREE);
+    ProbeReply leader = leader("a", 5, THREE);
     assertThat(of(leader).confirmedLeader()).isNull();
     assertThat(of(leader, follower("b", 6)).confirmedLeader()).isNull();
     assertThat(of(leader, follower("b", 4)).confirmedLeader()).isEqualTo(leader);
@@ -40,7 +40,7 @@ class TallyTest {
 
   @Test
   void aDeposedLeaderCountsOnlyTowardItsSuccessor() {
-    Standing successor = leader("b", 6, THREE);
+    ProbeReply successor = leader("b", 6, THREE);
     assertThat(of(leader("a", 5, THREE), successor).confirmedLeader()).isEqualTo(successor);
   }
 
@@ -53,7 +53,7 @@ class TallyTest {
 
   @Test
   void aChangeOfVotersNeedsBothHalves() {
-    Standing leader = leader("a", 5, JOINT);
+    ProbeReply leader = leader("a", 5, JOINT);
     assertThat(of(leader, follower("b", 5), follower("c", 5)).confirmedLeader()).isNull();
     assertThat(of(leader, follower("d", 5), follower("e", 5)).confirmedLeader()).isNull();
     assertThat(of(leader, follower("b", 5), follower("e", 5)).confirmedLeader()).isEqualTo(leader);

@@ -8,9 +8,9 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.machine.Rules;
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
@@ -36,7 +36,7 @@ class HistoryTest {
           .mapToObj(
               n ->
                   new EventRecord(
-                      n, Instant.ofEpochSecond(n), n, "ada", Deed.of("grant", "t", "" + n)))
+                      n, Instant.ofEpochSecond(n), n, "ada", AuditEvent.of("grant", "t", "" + n)))
           .toList();
 
   private final SimDisk disk = new SimDisk(1);

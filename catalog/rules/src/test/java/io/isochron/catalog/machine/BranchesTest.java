@@ -134,7 +134,7 @@ class BranchesTest {
     assertThat(script.deltas.getLast().tables()).containsExactly("old", "new");
     assertThat(script.events.subList(events, script.events.size()))
         .allMatch(it -> it.latestDelta() == delta)
-        .extracting(it -> it.deed().kind())
+        .extracting(it -> it.action().kind())
         .containsExactly("create_table", "alter_table", "alter_table", "create_index");
   }
 

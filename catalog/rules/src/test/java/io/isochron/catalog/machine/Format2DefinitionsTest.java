@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
-import io.isochron.catalog.Premise;
+import io.isochron.catalog.Precondition;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.User;
@@ -28,18 +28,18 @@ class Format2DefinitionsTest {
   private final Command abort = new Command.Abort(reservation);
 
   private int createEarly() {
-    Premise premise = Premise.of(script.state(), Map.of(), 0);
+    Precondition precondition = Precondition.of(script.state(), Map.of(), 0);
     Command.Definition drop =
-        new Command.DropTable(premise.nextTable(), true, false, User.ADMIN, null);
+        new Command.DropTable(precondition.nextTable(), true, false, User.ADMIN, null);
     Command.Definition create =
         new Command.CreateTable("t", Script.SCHEMA, Script.ENGINES, User.ADMIN, null);
     script.submit(
         new Command.Together(
             List.of(new Command.As(User.ADMIN, create)),
             List.of(),
-            premise,
+            precondition,
             new Command.Inverses(reservation, List.of(drop), false)));
-    return premise.nextTable();
+    return precondition.nextTable();
   }
 
   /** Opens a write that holds the table. */
@@ -132,7 +132,7 @@ class Format2DefinitionsTest {
     return new Command.Together(
         parts,
         List.of(),
-        Premise.of(script.state(), Map.of(), 0),
+        Precondition.of(script.state(), Map.of(), 0),
         new Command.Inverses(reservation, inverses, false));
   }
 

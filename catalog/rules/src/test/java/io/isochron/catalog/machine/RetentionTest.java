@@ -206,7 +206,7 @@ class RetentionTest {
     }
     assertThat(script.events)
         .allMatch(event -> event.user() == null)
-        .extracting(event -> event.deed().detail().replaceAll("[^0-9]", ""))
+        .extracting(event -> event.action().detail().replaceAll("[^0-9]", ""))
         .containsExactly("2", "5", "8");
   }
 

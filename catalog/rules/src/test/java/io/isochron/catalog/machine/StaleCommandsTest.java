@@ -56,7 +56,7 @@ class StaleCommandsTest {
         new Command.As(User.ADMIN, new Command.SetPolicies(table, SHORT, null, false, true, null)));
 
     assertThat(history().retainFor()).isEqualTo(LONG);
-    assertThat(script.events.getLast().deed().detail())
+    assertThat(script.events.getLast().action().detail())
         .isEqualTo("hot_history: 20 seconds, retain_history: 7 years");
     script.submit(new Command.SetPolicies(table, null, null, true, false, null));
     assertThat(history().hotFor()).isEqualTo(SHORT);

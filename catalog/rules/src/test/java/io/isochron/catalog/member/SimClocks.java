@@ -6,8 +6,8 @@ import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
-import io.isochron.catalog.wire.Standing;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
 import io.isochron.testkit.sim.SimDisk;
@@ -64,7 +64,7 @@ final class SimClocks {
     }
 
     @Override
-    public Standing.Lead lead(long term) {
+    public ProbeReply.Lead lead(long term) {
       return null;
     }
 

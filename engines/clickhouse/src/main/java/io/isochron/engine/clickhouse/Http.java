@@ -25,10 +25,12 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +47,12 @@ final class Http implements AutoCloseable {
   private static final int USUAL_PORT = 8123;
   private static final int USUAL_TLS_PORT = 8443;
   private static final int MOST_AT_ONCE = 16;
+
+  /** A client sends on one thread, which feeds about eight of a server's. */
+  private static final int SENDERS = 4;
+
+  /** Smaller requests all go through the first client, whose connections thus stay open. */
+  private static final int LARGE_BYTES = 1 << 20;
 
   /**
    * The server keeps its reply until the statement has ended, so that an error shows in the status.
@@ -72,13 +80,8 @@ final class Http implements AutoCloseable {
   /** A missing column, table, database or file, or data that fails a check. */
   private static final Set<Integer> LOSSES = Set.of(8, 10, 16, 40, 47, 60, 81, 107, 226, 246, 271);
 
-  private final HttpClient client =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .executor(Runnable::run) // Each hop to another thread waits for a core.
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .connectTimeout(CONNECT_PATIENCE)
-          .build();
+  private final List<HttpClient> clients = Stream.generate(Http::newClient).limit(SENDERS).toList();
+  private final AtomicInteger largeRequests = new AtomicInteger();
   private final Semaphore reads = new Semaphore(MOST_AT_ONCE, true);
   private final Semaphore writes = new Semaphore(MOST_AT_ONCE, true);
   private final String server;
@@ -95,6 +98,15 @@ final class Http implements AutoCloseable {
     String user = requireNonNullElse(url.user(), "default");
     String password = requireNonNullElse(url.password(), "");
     login = "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8));
+  }
+
+  private static HttpClient newClient() {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .executor(Runnable::run) // Each hop to another thread waits for a core.
+        .proxy(HttpClient.Builder.NO_PROXY)
+        .connectTimeout(CONNECT_PATIENCE)
+        .build();
   }
 
   /** The columns of a query's answer, which must have these types. */
@@ -190,6 +202,8 @@ final class Http implements AutoCloseable {
             .header("Authorization", login)
             .POST(body)
             .build();
+    int sender = body.contentLength() < LARGE_BYTES ? 0 : largeRequests.getAndIncrement();
+    HttpClient client = clients.get(Math.floorMod(sender, SENDERS));
     turns.acquireUninterruptibly();
     Future<HttpResponse<byte[]>> reply = null;
     try {
@@ -233,6 +247,6 @@ final class Http implements AutoCloseable {
 
   @Override
   public void close() {
-    client.shutdownNow();
+    clients.forEach(HttpClient::shutdownNow);
   }
 }

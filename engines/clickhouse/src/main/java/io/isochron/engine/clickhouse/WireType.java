@@ -86,9 +86,10 @@ record WireType(String base, Form form, int width, boolean nullable, @Nullable D
   void write(Vector vector, ByteSink out) {
     switch (printed == null ? vector : PortableText.print(printed, vector)) {
       case LongVector longs -> writeLongs(longs.values(), longs.size(), out);
+      case BytesVector strings when form == Form.STRING -> writeStrings(strings, out);
       case BytesVector strings -> {
         for (int row = 0; row < strings.size(); row++) {
-          writeBytes(strings.data(), strings.start(row), strings.length(row), out);
+          writeHalves(strings.data(), strings.start(row), strings.length(row), out);
         }
       }
     }
@@ -104,12 +105,35 @@ record WireType(String base, Form form, int width, boolean nullable, @Nullable D
     out.truncate(at);
   }
 
-  private void writeBytes(byte[] data, int start, int length, ByteSink out) {
-    if (form == Form.STRING) {
-      out.writeUnsigned(length);
-      out.write(data, start, length);
+  /** Each after its length, seven bits to a byte. A short one is copied as one word. */
+  private static void writeStrings(BytesVector strings, ByteSink out) {
+    int count = strings.size();
+    if (count == 0) {
       return;
     }
+    byte[] data = strings.data();
+    int total = strings.end(count - 1) - strings.start(0);
+    int at = out.extend(total + count + total / 128 + Long.BYTES);
+    byte[] bytes = out.array();
+    for (int row = 0; row < count; row++) {
+      int start = strings.start(row);
+      int length = strings.length(row);
+      int rest = length;
+      for (; rest >= 128; rest >>= 7) {
+        bytes[at++] = (byte) (rest | 128);
+      }
+      bytes[at++] = (byte) rest;
+      if (length <= Long.BYTES && start <= data.length - Long.BYTES) {
+        Bytes.setLong(bytes, at, Bytes.getLong(data, start));
+      } else {
+        System.arraycopy(data, start, bytes, at, length);
+      }
+      at += length;
+    }
+    out.truncate(at);
+  }
+
+  private void writeHalves(byte[] data, int start, int length, ByteSink out) {
     long high = length == 0 ? 0 : Bytes.getBigEndian(data, start);
     long low = length == 0 ? 0 : Bytes.getBigEndian(data, start + Long.BYTES);
     out.writeLong(form == Form.UUID ? high : low);

@@ -130,6 +130,11 @@ final class Blocks {
     makeRoom = () -> false;
   }
 
+  /** Whether other processes read this engine's runs, in place or from a layout. */
+  boolean haveReaders() {
+    return memory.shared != null;
+  }
+
   /** Whether other processes read these bytes in place. */
   boolean areShared() {
     return memory.shared != null && count > 0;

@@ -1,11 +1,15 @@
 package io.isochron.engine.memory;
 
 import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Sharding;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.Bytes;
+import io.isochron.core.bytes.Hash;
 import io.isochron.engine.rows.packing.FlatFrame;
 import io.isochron.engine.rows.packing.PackedRows;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows of a few megabytes of one run by their keys' hashes. It is built once, in the
@@ -20,7 +24,13 @@ import java.util.Arrays;
  * @param frames the {@link FlatFrame}s. In shared memory they also follow the buckets.
  */
 record HashIndex(
-    long rowsAt, long bucketsAt, int buckets, long[] places, int frameBytes, byte[] frames) {
+    long rowsAt,
+    int rowBytes,
+    long bucketsAt,
+    int buckets,
+    long[] places,
+    int frameBytes,
+    byte[] frames) {
   static final int BUCKET_BYTES = 64;
 
   private static final int OFFSET_BITS = 22;
@@ -32,18 +42,34 @@ record HashIndex(
   /** With this many keys in the average bucket, one bucket in ten spills. */
   private static final int BUCKET_KEYS = 12;
 
-  /** Where among the run's bytes the search for a hash begins. */
-  long firstBucket(long hash) {
+  /** Offers the offset of each row that may be of a hash, until one is taken. Says if one was. */
+  boolean search(HashedRun run, long hash, IntPredicate takes) {
+    for (long bucket = firstBucket(hash); ; bucket = nextBucket(bucket)) {
+      long low = run.word(bucket);
+      long high = run.word(bucket + Long.BYTES);
+      for (int slots = candidates(low, high, hash); slots != 0; slots &= slots - 1) {
+        int offset = offset(run, bucket, Integer.numberOfTrailingZeros(slots), hash);
+        if (offset >= 0 && takes.test(offset)) {
+          return true;
+        }
+      }
+      if (!isFull(high)) {
+        return false;
+      }
+    }
+  }
+
+  private long firstBucket(long hash) {
     return bucketsAt + (long) BUCKET_BYTES * home(hash, buckets);
   }
 
-  long nextBucket(long bucket) {
+  private long nextBucket(long bucket) {
     long next = bucket + BUCKET_BYTES;
     return next == framesAt() ? bucketsAt : next;
   }
 
   /** A bit for each slot that may be of a hash, given a bucket's first two words. */
-  static int candidates(long low, long high, long hash) {
+  private static int candidates(long low, long high, long hash) {
     long wanted = (tag(hash) & 0xFF) * EACH_BYTE;
     return zeroBytes(low ^ wanted) | zeroBytes(high ^ wanted) << Long.BYTES;
   }
@@ -55,12 +81,12 @@ record HashIndex(
   }
 
   /** Whether a bucket with this second word is full, so that a search goes on to the next. */
-  static boolean isFull(long high) {
+  private static boolean isFull(long high) {
     return high >>> 56 != 0;
   }
 
   /** The offset of a candidate's row, or -1 if the rest of its tag is not that of the hash. */
-  static int offset(HashedRun bytes, long bucket, int slot, long hash) {
+  private static int offset(HashedRun bytes, long bucket, int slot, long hash) {
     // The last three bytes of a word, which so lies within the bucket.
     int rest = (int) (bytes.word(bucket + restAt(slot) + REST_BYTES - Long.BYTES) >>> 40);
     return rest >>> OFFSET_BITS == tag(hash) >>> Byte.SIZE ? rest & OFFSET_MASK : -1;
@@ -77,6 +103,11 @@ record HashIndex(
       found += left / 2 & ~(offset - (int) (places[found + left / 2] >>> Integer.SIZE) >> 31);
     }
     return found;
+  }
+
+  /** The offset at which a frame's rows end. */
+  int endOfRows(int number) {
+    return number + 1 < places.length ? (int) (places[number + 1] >>> Integer.SIZE) : rowBytes;
   }
 
   FlatFrame frame(int number) {
@@ -96,7 +127,7 @@ record HashIndex(
   }
 
   HashIndex withoutFrames() {
-    return new HashIndex(rowsAt, bucketsAt, buckets, places, frameBytes, Bytes.EMPTY);
+    return new HashIndex(rowsAt, rowBytes, bucketsAt, buckets, places, frameBytes, Bytes.EMPTY);
   }
 
   /** Its low byte is never zero. It leaves out the top six bits, which a shard's keys share. */
@@ -134,24 +165,49 @@ record HashIndex(
       return isEmpty() || (long) rowBytes + rows.starts()[rows.size()] <= OFFSET_MASK;
     }
 
-    /** Notes rows that are about to be appended at a position, right after the last ones. */
-    void add(PackedRows rows, long position) {
+    /**
+     * Notes rows that are about to be appended at a position, right after the last ones.
+     *
+     * @param firstWidth that of the key's first column, if each of its values is to get a slot too
+     */
+    void add(PackedRows rows, long position, @Nullable Integer firstWidth) {
       rowsAt = isEmpty() ? position : rowsAt;
       places.append((long) rowBytes << Integer.SIZE | frames.size());
       FlatFrame.write(rows.frame(), frames);
+      if (firstWidth != null) {
+        addFirstColumns(rows, firstWidth);
+      }
       int count = keys.extend(rows.size());
       long[] out = keys.values();
       long[] hashes = rows.hashes();
       int[] starts = rows.starts();
       for (int row = 0; row < rows.size(); row++) {
         if (rows.endsKey(row)) {
-          int tag = tag(hashes[row]);
-          int slot = tag << 24 | tag >>> Byte.SIZE << OFFSET_BITS | rowBytes + starts[row];
-          out[count++] = (long) slot << Integer.SIZE | hashes[row] & 0xFFFF_FFFFL;
+          out[count++] = entry(hashes[row], rowBytes + starts[row]);
         }
       }
       keys.truncate(count);
       rowBytes += starts[rows.size()];
+    }
+
+    /** These lead to a key's oldest row, so a search must meet them after the keys' own slots. */
+    private void addFirstColumns(PackedRows rows, int width) {
+      byte[] data = rows.keys().data();
+      for (int row = 0, lastFrom = 0, lastTo = 0; row < rows.size(); row++) {
+        int from = rows.keys().start(row);
+        int to = Sharding.endOfColumn(data, from, rows.keys().end(row), width);
+        if (!Arrays.equals(data, from, to, data, lastFrom, lastTo)) {
+          keys.append(entry(Hash.of(data, from, to - from), rowBytes + rows.starts()[row]));
+          lastFrom = from;
+          lastTo = to;
+        }
+      }
+    }
+
+    private static long entry(long hash, int offset) {
+      int tag = tag(hash);
+      int slot = tag << 24 | tag >>> Byte.SIZE << OFFSET_BITS | offset;
+      return (long) slot << Integer.SIZE | hash & 0xFFFF_FFFFL;
     }
 
     /** Appends the buckets, and begins afresh. */
@@ -164,6 +220,7 @@ record HashIndex(
       HashIndex index =
           new HashIndex(
               rowsAt,
+              rowBytes,
               bytes.size(),
               buckets,
               Arrays.copyOf(places.values(), places.size()),

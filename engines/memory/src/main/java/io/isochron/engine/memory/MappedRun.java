@@ -44,6 +44,10 @@ final class MappedRun implements HashedRun {
     stampAddress = address(place.stampAt());
   }
 
+  boolean isGone() {
+    return isGone;
+  }
+
   long stamp() {
     return stamp;
   }

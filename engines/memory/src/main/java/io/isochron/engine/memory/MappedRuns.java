@@ -2,12 +2,14 @@ package io.isochron.engine.memory;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.core.batch.KeyedRow;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.Codec;
 import io.isochron.engine.MappedCopy;
 import io.isochron.engine.rows.Run;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +61,17 @@ record MappedRuns(MemorySegment memory, List<MappedRun> runs, long delta) implem
 
   @Override
   public @Nullable StoredRow find(byte[] key) {
+    return ifReadable(() -> new HashLookup(runs.size(), runs::get, delta).find(key));
+  }
+
+  @Override
+  public @Nullable List<KeyedRow> find(Prefix prefix) {
+    return ifReadable(() -> new PrefixLookup(prefix, delta).in(runs));
+  }
+
+  private <T> @Nullable T ifReadable(Supplier<T> read) {
     try {
-      return new HashLookup(runs.size(), runs::get, delta).find(key);
+      return read.get();
     } catch (MappedRun.Unreadable e) {
       return null;
     } catch (IllegalStateException e) {
@@ -69,6 +80,11 @@ record MappedRuns(MemorySegment memory, List<MappedRun> runs, long delta) implem
       }
       return null;
     }
+  }
+
+  @Override
+  public boolean isGone() {
+    return !memory.scope().isAlive() || runs.stream().anyMatch(MappedRun::isGone);
   }
 
   @Override

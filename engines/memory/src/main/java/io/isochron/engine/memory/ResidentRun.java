@@ -31,7 +31,9 @@ final class ResidentRun extends Run implements HashedRun {
     super(footer);
     bytes = built.bytes;
     sections = built.sections;
-    index = RunIndex.of(footer.minFrom(), built.ranges.take(), built.indexes);
+    index =
+        RunIndex.of(
+            footer.minFrom(), built.ranges.take(), built.indexes, built.hashedWidth != null);
   }
 
   long memoryBytes() {
@@ -92,11 +94,15 @@ final class ResidentRun extends Run implements HashedRun {
     private final BufferPool<HashIndex.Builder> spares;
     private final HashIndex.Builder index;
 
+    /** Only other processes find a first column by its hash, since they lack the pages' index. */
+    private final @Nullable Integer hashedWidth;
+
     Builder(Blocks bytes, @Nullable Integer firstWidth, BufferPool<HashIndex.Builder> spares) {
       this.spares = spares;
       index = Objects.requireNonNullElseGet(spares.take(), HashIndex.Builder::new);
       writer = new RunWriter(this, new Paging(PAGE_BYTES, 0, firstWidth));
       this.bytes = bytes;
+      hashedWidth = bytes.haveReaders() ? firstWidth : null;
     }
 
     void add(PackedRows rows) {
@@ -106,7 +112,7 @@ final class ResidentRun extends Run implements HashedRun {
       if (index.isEmpty()) {
         ranges.begin(rows, 0);
       }
-      index.add(rows, bytes.size());
+      index.add(rows, bytes.size(), hashedWidth);
       writer.add(rows);
     }
 

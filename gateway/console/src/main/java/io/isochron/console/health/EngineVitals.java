@@ -34,13 +34,13 @@ public final class EngineVitals implements Vitals {
   private static final Duration LONG_WATCH = Duration.ofHours(1);
 
   /** Since when the copies that are behind have stood as they do. */
-  private record Standing(int copies, long deltas, long sinceNanos) {}
+  private record Lag(int copies, long deltas, long sinceNanos) {}
 
   private final Catalog catalog;
   private final Scheduler scheduler;
   private final Supplier<HealthCalls.Report> reports;
   private final long deltaAtStart;
-  private volatile Standing standing = new Standing(0, 0, 0);
+  private volatile Lag lastLag = new Lag(0, 0, 0);
 
   public EngineVitals(Catalog catalog, Scheduler scheduler, Supplier<HealthCalls.Report> reports) {
     this.catalog = catalog;
@@ -149,9 +149,9 @@ public final class EngineVitals implements Vitals {
   private Duration stillFor(List<CopyStatus> behind) {
     long deltas = behind.stream().mapToLong(EngineVitals::applied).sum();
     long now = scheduler.nanoTime();
-    Standing before = standing;
+    Lag before = lastLag;
     if (behind.isEmpty() || before.copies != behind.size() || before.deltas != deltas) {
-      standing = new Standing(behind.size(), deltas, now);
+      lastLag = new Lag(behind.size(), deltas, now);
       return Duration.ZERO;
     }
     return Duration.ofNanos(now - before.sinceNanos);

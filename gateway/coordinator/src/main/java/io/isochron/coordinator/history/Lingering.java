@@ -16,10 +16,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
 
 /**
- * Gives up the history that a policy has put below a floor, once no running read needs it. The
- * floor itself waits for no reader, or readers that overlap would keep it down for ever.
+ * Gives up the history below a floor, once no running read and no standby needs it. The floor
+ * itself waits for no reader, or readers that overlap would keep it down for ever.
  */
 final class Lingering {
   /** A statement that was planned under an older floor has this long to take its hold. */
@@ -32,6 +33,7 @@ final class Lingering {
 
   private final Peers peers;
   private final BooleanSupplier isLeader;
+  private final IntToLongFunction neededByStandbys;
 
   /** The tables as they were at the end of the last round. */
   private Collection<Table> earlier = List.of();
@@ -42,17 +44,18 @@ final class Lingering {
   /** What each node last said that it holds. */
   private final Map<Boot, HistoryHolds.Oldest> said = new HashMap<>();
 
-  private Lingering(Peers peers, BooleanSupplier isLeader) {
+  private Lingering(Peers peers, BooleanSupplier isLeader, IntToLongFunction neededByStandbys) {
+    this.neededByStandbys = neededByStandbys;
     this.peers = peers;
     this.isLeader = isLeader;
   }
 
-  static void start(Peers peers, BooleanSupplier isLeader) {
+  static void start(Peers peers, BooleanSupplier isLeader, IntToLongFunction neededByStandbys) {
     RetryingTask.repeat(
         peers.scheduler(),
         "giving up truncated history",
         GRACE,
-        new Lingering(peers, isLeader)::round);
+        new Lingering(peers, isLeader, neededByStandbys)::round);
   }
 
   private void round() {
@@ -61,7 +64,8 @@ final class Lingering {
     if (!due.isEmpty() && isLeader.getAsBoolean()) {
       Map<Integer, Long> held = held();
       for (Table table : due) {
-        long delta = Math.min(table.floor(), held.getOrDefault(table.id(), Long.MAX_VALUE));
+        long unread = Math.min(table.floor(), held.getOrDefault(table.id(), Long.MAX_VALUE));
+        long delta = Math.min(unread, neededByStandbys.applyAsLong(table.id()));
         if (delta > kept(table)) {
           peers
               .catalog()

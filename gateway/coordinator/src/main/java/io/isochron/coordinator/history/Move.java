@@ -31,7 +31,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -130,10 +132,11 @@ final class Move {
     Scheduler scheduler = peers.scheduler();
     AtomicInteger next = new AtomicInteger();
     Map<Integer, List<R>> done = new ConcurrentSkipListMap<>();
-    Runnable worker =
-        () -> {
-          for (int i; !failed.isDone() && (i = next.getAndIncrement()) < items.size(); ) {
-            if (!awaitResumption()) {
+    IntConsumer worker =
+        nth -> {
+          while (awaitTurn(nth, () -> next.get() < items.size())) {
+            int i = next.getAndIncrement();
+            if (i >= items.size()) {
               return;
             }
             long began = scheduler.nanoTime();
@@ -144,7 +147,8 @@ final class Move {
         };
     List<CompletableFuture<Done>> workers = new ArrayList<>();
     while (workers.size() < Math.min(items.size(), pace.piecesAtOnce())) {
-      workers.add(scheduler.spawn(Futures.asSupplier(worker)));
+      int nth = workers.size();
+      workers.add(scheduler.spawn(Futures.asSupplier(() -> worker.accept(nth))));
       Futures.onFailure(workers.getLast(), failed::completeExceptionally);
     }
     // Once they have all stopped, no file comes after the epoch has been ended.
@@ -166,14 +170,15 @@ final class Move {
     return SqlState.CANCELLED.error("the move of history was cancelled");
   }
 
-  /** Returns false if the move fails while it is paused. */
-  private boolean awaitResumption() {
-    while (pace.paused().getAsBoolean()) {
-      if (peers.scheduler().awaitDone(failed, GLANCE)) {
-        return false;
+  /** Returns false if the move fails, or the other workers take all that is left. */
+  private boolean awaitTurn(int worker, BooleanSupplier workIsLeft) {
+    while (!failed.isDone() && workIsLeft.getAsBoolean()) {
+      if (pace.admits(worker, step)) {
+        return true;
       }
+      peers.scheduler().awaitDone(failed, GLANCE);
     }
-    return true;
+    return false;
   }
 
   private List<Piece> cut(int shard) {

@@ -83,7 +83,7 @@ public final class Policies {
     Policies policies = new Policies(peers, clock, isLeader);
     RetryingTask.repeat(peers.scheduler(), "watching the time", TICK, policies.elapsed::observe);
     policies.forEachTable("truncating history", policies::truncate);
-    Lingering.start(peers, isLeader);
+    Lingering.start(peers, isLeader, policies::neededByStandbys);
     policies.forEachTable("archiving history", policies.restingAfterFailures(policies::archive));
     policies.forEachTable(
         "compacting cold history", policies.restingAfterFailures(policies::compact));
@@ -112,14 +112,15 @@ public final class Policies {
   }
 
   private void truncate(Table table) {
-    long floor = targetFloor(table);
+    // A standby takes its floors from its primary.
+    long floor = catalog.state().site().takesWrites() ? targetFloor(table) : 0;
     List<String> overdue = new ArrayList<>();
     CatalogState state = catalog.state();
     for (NamedConsumer consumer : state.consumers().values()) {
       if (floor > table.floor()
           && consumer.needsBefore(state, table, floor)
           && consumer.passedBy(state).isEmpty()) {
-        if (deltaAgo(consumer.maxLag()) > consumer.oldestNeeded() && !isNew(consumer)) {
+        if (isOverdue(consumer)) {
           overdue.add(consumer.name());
         } else {
           floor = consumer.oldestNeeded();
@@ -134,6 +135,21 @@ public final class Policies {
     if (TaggedDeltas.belowFloor(catalog.state(), table).size() < table.history().tagged().size()) {
       archiver.submit(new Command.LetGo(table.id(), 0));
     }
+  }
+
+  private boolean isOverdue(NamedConsumer consumer) {
+    return deltaAgo(consumer.maxLag()) > consumer.oldestNeeded() && !isNew(consumer);
+  }
+
+  /** The oldest delta of a table that has to stay stored for a standby. */
+  private long neededByStandbys(int id) {
+    CatalogState state = catalog.state();
+    Table table = state.tables().get(id);
+    return state.consumers().values().stream()
+        .filter(it -> table != null && state.site().upstream() == null && it.keepsStored(table))
+        .filter(it -> !isOverdue(it))
+        .mapToLong(NamedConsumer::oldestNeeded)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** A consumer that begins far back has as long as its bound to catch up. */

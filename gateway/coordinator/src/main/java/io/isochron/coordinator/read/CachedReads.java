@@ -15,6 +15,7 @@ import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.schema.Backfill;
 import io.isochron.engine.CopyId;
+import io.isochron.engine.MappedCopy;
 import io.isochron.engine.Scan;
 import io.isochron.nodeapi.Peers;
 import java.time.Duration;
@@ -114,7 +115,18 @@ public final class CachedReads {
       return fetch.get();
     }
     noteTable(table);
-    int slot = ChangedKeys.slotOf(table, scan.keys());
+    MappedCopy.Prefix prefix =
+        table.schema().keyIds().size() == 1
+            ? null
+            : MappedCopy.Prefix.of(scan.keys(), ChangedKeys.firstWidth(table));
+    // In place is quicker than the cache, unless it has many shards to try or rows to pass over.
+    boolean isQuick =
+        shards.size() == 1 && prefix != null && prefix.length() == scan.keys().from().length;
+    Optional<List<KeyedRow>> atOnce =
+        isQuick ? inPlace(table, scan, shards, prefix) : Optional.empty();
+    if (atOnce.isPresent()) {
+      return completedFuture(atOnce);
+    }
     return cache
         .get(
             BY_RANGE,
@@ -122,9 +134,24 @@ public final class CachedReads {
             scan.last(),
             describe(scan, values, shards),
             shards,
-            slot,
-            () -> fetch.get().thenApply(rows -> new Few(rows.orElse(null))))
+            prefix == null ? ChangedKeys.ANY_KEY : ChangedKeys.slotOf(table, prefix),
+            () -> {
+              Optional<List<KeyedRow>> here =
+                  isQuick ? Optional.empty() : inPlace(table, scan, shards, prefix);
+              return (here.isPresent() ? completedFuture(here) : fetch.get())
+                  .thenApply(rows -> new Few(rows.orElse(null)));
+            })
         .thenApply(few -> Optional.ofNullable(few.rows));
+  }
+
+  private Optional<List<KeyedRow>> inPlace(
+      Table table, Scan scan, List<Integer> shards, MappedCopy.@Nullable Prefix prefix) {
+    List<KeyedRow> rows =
+        prefix == null ? null : local.find(table, shards, scan.last(), prefix, changes);
+    List<Backfill> backfills = table.backfillsAt(scan.last());
+    return rows == null || backfills.isEmpty()
+        ? Optional.ofNullable(rows)
+        : Reads.fill(rows, backfills, scan);
   }
 
   /** Whenever a newer table is read, what is kept for the shards of purged ones goes. */

@@ -5,13 +5,13 @@ import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
-import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.Sharding;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Hash;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.schema.KeyCodec;
 import io.isochron.engine.CopyId;
+import io.isochron.engine.MappedCopy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,14 +56,12 @@ final class ChangedKeys {
     return slot(table, key, 0, key.length);
   }
 
-  /** The slot that every change in a range marks, if its keys share their first column. */
-  static int slotOf(Table table, KeyRange keys) {
-    byte[] from = keys.from();
-    int end = Sharding.endOfColumn(from, 0, from.length, firstWidth(table));
-    return end <= from.length && keys.sharesPrefix(end) ? slot(table, from, 0, end) : ANY_KEY;
+  /** The slot that every change in a range marks. */
+  static int slotOf(Table table, MappedCopy.Prefix prefix) {
+    return slot(table, prefix.keys().from(), 0, prefix.length());
   }
 
-  private static int firstWidth(Table table) {
+  static int firstWidth(Table table) {
     return KeyCodec.width(table.schema().keyColumns().getFirst().type());
   }
 

@@ -7,6 +7,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.RowCache.Ticket;
+import io.isochron.core.batch.KeyedRow;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.Hash;
 import io.isochron.core.error.SqlState;
@@ -16,10 +17,12 @@ import io.isochron.engine.CopyId;
 import io.isochron.engine.EngineProvider;
 import io.isochron.engine.MappedCopy;
 import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.RangeCalls;
 import io.isochron.nodeapi.ReadCalls;
 import io.isochron.nodeapi.Route;
 import io.isochron.nodeapi.StageFilters;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
@@ -30,9 +33,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks keys up in the memory engine's copies on this machine, without waking their nodes. For each
- * shard that is read often it fetches the copy's layout, which serves every key that has not
- * changed since. Thread-safe.
+ * Looks keys and prefixes up in the memory engine's copies on this machine, without waking their
+ * nodes. For each shard that is read often it fetches the copy's layout, which serves every key
+ * that has not changed since. Thread-safe.
  */
 final class LocalCopies {
   private static final String ENGINE = Route.FOR_KEYS.getFirst();
@@ -42,6 +45,9 @@ final class LocalCopies {
 
   /** ...or, doubling up to this many, as long as there has been none to have. */
   private static final int MOST_MISSES = 2048;
+
+  /** A node reads more, so that a loop is not held up. */
+  private static final int MOST_ROWS = 256;
 
   private record View(MappedCopy copy, StageFilters filters, long delta, Ticket ticket) {}
 
@@ -72,15 +78,9 @@ final class LocalCopies {
 
   /** A key's stored row at a delta, or null if a node must be asked. */
   @Nullable StoredRow find(Table table, int shard, long delta, byte[] key, ChangedKeys changes) {
-    CopyId id = new CopyId(table.id(), shard);
-    Local local = shards.get(id);
-    View view = local == null ? null : local.view;
-    Ticket now = Ticket.now(peers);
-    if (view == null || view.delta > delta || !view.ticket.isValidAt(now)) {
+    View view = viewFor(table, shard, delta, Ticket.now(peers));
+    if (view == null) {
       return null;
-    }
-    if (view.ticket.endsSoonAfter(now)) {
-      missed(table, shard, delta);
     }
     if (table.shards().get(shard).lastChange() <= view.delta) {
       return view.copy.find(key);
@@ -88,12 +88,65 @@ final class LocalCopies {
     Predicate<Change> lacksKey =
         staged -> {
           missed(table, shard, delta);
-          return view.filters.lacks(id, staged, Hash.of(key));
+          return view.filters.lacks(new CopyId(table.id(), shard), staged, Hash.of(key));
         };
     int slot = ChangedKeys.slotOf(table, key);
     return changes.areUnchanged(table, shard, slot, view.delta, delta, lacksKey)
         ? view.copy.find(key)
         : null;
+  }
+
+  /** The same for a range's rows, by shard and then by key. It notes its own misses. */
+  @Nullable List<KeyedRow> find(
+      Table table,
+      List<Integer> numbers,
+      long delta,
+      MappedCopy.Prefix prefix,
+      ChangedKeys changes) {
+    Ticket now = Ticket.now(peers);
+    int slot = ChangedKeys.slotOf(table, prefix);
+    List<MappedCopy> copies = new ArrayList<>(numbers.size());
+    for (int shard : numbers) {
+      View view = viewFor(table, shard, delta, now);
+      if (view == null || !changes.areUnchanged(table, shard, slot, view.delta, delta)) {
+        // One shard at a time, since a single one on another machine makes the rest of no use.
+        missed(table, shard, delta);
+        return null;
+      }
+      copies.add(view.copy);
+    }
+    List<KeyedRow> rows = new ArrayList<>();
+    long bytes = 0;
+    for (int i = 0; i < copies.size(); i++) {
+      List<KeyedRow> found = copies.get(i).find(prefix);
+      if (found == null) {
+        if (copies.get(i).isGone()) {
+          missed(table, numbers.get(i), delta);
+        }
+        return null;
+      }
+      for (KeyedRow row : found) {
+        rows.add(row);
+        bytes += row.byteSize();
+      }
+      if (rows.size() > MOST_ROWS || bytes > RangeCalls.MOST_BYTES) {
+        return null;
+      }
+    }
+    return rows;
+  }
+
+  /** A layout of a delta no later than this one, which is renewed before it runs out. */
+  private @Nullable View viewFor(Table table, int shard, long delta, Ticket now) {
+    Local local = shards.get(new CopyId(table.id(), shard));
+    View view = local == null ? null : local.view;
+    if (view == null || view.delta > delta || !view.ticket.isValidAt(now)) {
+      return null;
+    }
+    if (view.ticket.endsSoonAfter(now)) {
+      missed(table, shard, delta);
+    }
+    return view;
   }
 
   /** Notes that a lookup would have gained by a newer layout. */

@@ -7,7 +7,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.wire.CatalogMethods;
-import io.isochron.catalog.wire.Standing;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.coordinator.read.Progress.CopyStatus;
 import io.isochron.coordinator.read.Progress.NodeState;
 import io.isochron.coordinator.read.Progress.NodeStatus;
@@ -36,7 +36,7 @@ final class NodeSurvey {
   private final Map<String, CompletableFuture<?>> answers = new HashMap<>();
   private final Map<String, CompletableFuture<String>> ownTroubles = new HashMap<>();
   private final Map<String, CompletableFuture<Boolean>> unfit = new HashMap<>();
-  private final List<CompletableFuture<Standing.Electorate>> electorates = new ArrayList<>();
+  private final List<CompletableFuture<ProbeReply.Electorate>> electorates = new ArrayList<>();
 
   NodeSurvey(Peers peers, CatalogState state) {
     this.peers = peers;
@@ -69,8 +69,8 @@ final class NodeSurvey {
     Set<String> voters =
         electorates.stream()
             .flatMap(reply -> answer(reply).stream())
-            .max(Comparator.comparingLong(Standing.Electorate::index))
-            .map(Standing.Electorate::current)
+            .max(Comparator.comparingLong(ProbeReply.Electorate::index))
+            .map(ProbeReply.Electorate::current)
             .orElse(Set.of());
     return state.nodes().values().stream()
         .map(node -> status(node, voters.contains(node.name())))

@@ -220,8 +220,7 @@ public final class Reads {
   }
 
   /** The rows with the defaults that a scan reads; or nothing, if that makes them too large. */
-  private static Optional<List<KeyedRow>> fill(
-      List<KeyedRow> rows, List<Backfill> backfills, Scan scan) {
+  static Optional<List<KeyedRow>> fill(List<KeyedRow> rows, List<Backfill> backfills, Scan scan) {
     List<Backfill> read = backfills.stream().filter(it -> scan.returns(it.column())).toList();
     List<KeyedRow> filled = new ArrayList<>(rows.size());
     long bytes = 0;

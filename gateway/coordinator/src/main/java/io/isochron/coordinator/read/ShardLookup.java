@@ -10,8 +10,6 @@ import io.isochron.nodeapi.Refusals;
 import io.isochron.nodeapi.Route;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,11 +28,13 @@ final class ShardLookup {
   private final ReplyRoom room;
   private final Consumer<Node> served;
   private final Deadline deadline;
+  private final Deadline serversTurn;
   private final CompletableFuture<ReadCalls.Rows> result = new CompletableFuture<>();
 
   // Guarded by this.
   private List<Node> candidates = List.of();
-  private Iterator<Node> round = Collections.emptyIterator();
+  private List<Node> round = List.of();
+  private int asked;
   private final List<String> awaited = new ArrayList<>(2);
   private final Refusals refusals = new Refusals();
   private boolean pausing;
@@ -54,6 +54,7 @@ final class ShardLookup {
     this.route = route;
     this.request = request;
     deadline = peers.scheduler().deadline(route.maxWait());
+    serversTurn = peers.scheduler().deadline(ServersLast.WAIT);
   }
 
   /** The rows of as many of the first keys as fit in the room. */
@@ -79,14 +80,15 @@ final class ShardLookup {
 
   private void beginRound() {
     try {
-      List<Node> now = route.candidates(peers);
+      List<Node> now = ServersLast.order(route.candidates(peers));
       synchronized (this) {
         pausing = false;
         candidates = now;
         round =
             awaited.isEmpty()
-                ? now.iterator()
-                : now.stream().filter(node -> !awaited.contains(node.name())).toList().iterator();
+                ? now
+                : now.stream().filter(node -> !awaited.contains(node.name())).toList();
+        asked = 0;
       }
     } catch (IsochronException e) {
       result.completeExceptionally(e);
@@ -102,14 +104,14 @@ final class ShardLookup {
     Runnable release = null;
     IsochronException unserved = null;
     synchronized (this) {
-      if (round.hasNext()) {
+      if (asked < round.size() && !isTooSoonFor(round.get(asked))) {
         try {
           release = room.reserve(!awaited.isEmpty());
         } catch (IsochronException e) {
           unserved = e;
         }
         if (release != null) {
-          node = round.next();
+          node = round.get(asked++);
           awaited.add(node.name());
         }
       } else if (deadline.hasPassed() || refusals.areFinal(candidates)) {
@@ -124,6 +126,15 @@ final class ShardLookup {
     } else if (unserved != null) {
       result.completeExceptionally(unserved);
     }
+  }
+
+  private boolean isTooSoonFor(Node next) {
+    return !awaited.isEmpty()
+        && !ServersLast.isBuiltIn(next)
+        && !serversTurn.hasPassed()
+        && !deadline.hasPassed()
+        && candidates.stream()
+            .anyMatch(it -> ServersLast.isBuiltIn(it) && awaited.contains(it.name()));
   }
 
   private void accept(Node node, ReadCalls.Rows reply) {

@@ -36,6 +36,14 @@ final class WirePace {
   /** The same while writes compete, and so slow each other in any case. */
   private static final Duration WAIT_IN_OVERLOAD = Duration.ofMillis(10);
 
+  /**
+   * On a gateway that is starved of cores every echo is late, and so is every lookup, whatever it
+   * holds back. It tolerates so many times the lateness of its own timer.
+   */
+  private static final int WAIT_FOR_LAG = 3;
+
+  private static final long LAG_SPAN_NANOS = Duration.ofMillis(500).toNanos();
+
   private static final Duration TICK = Duration.ofMillis(4);
   private static final Duration TIMEOUT = Duration.ofMillis(500);
 
@@ -63,6 +71,9 @@ final class WirePace {
   private boolean isWatching;
   private long unwatchedBytes;
   private long flowedAt;
+
+  /** How late the ticks have been, as a moving mean over time. */
+  private double lagNanos;
 
   /** {@code otherMachines} gives a node on each that rows may go to. */
   WirePace(
@@ -144,7 +155,8 @@ final class WirePace {
   private synchronized boolean returned(Echo echo) {
     Route route = echo.route;
     route.hasEchoAway = false;
-    long tolerated = (areWritesCompeting.getAsBoolean() ? WAIT_IN_OVERLOAD : WAIT).toNanos();
+    Duration usual = areWritesCompeting.getAsBoolean() ? WAIT_IN_OVERLOAD : WAIT;
+    long tolerated = Math.max(usual.toNanos(), (long) (WAIT_FOR_LAG * lagNanos));
     long wait = route.echoed(echo.chunksMark, echo.sentAt, scheduler.nanoTime(), tolerated);
     intake.window.echoed(echo.intakeMark, wait, tolerated);
     if (wait > tolerated) {
@@ -177,8 +189,16 @@ final class WirePace {
         echo(answerer(inTurn.get(Math.floorMod(tick, inTurn.size()))));
       }
       letClientsSend();
+      long due = scheduler.nanoTime() + TICK.toNanos();
       scheduler.sleep(TICK);
+      ticked(scheduler.nanoTime() - due);
     }
+  }
+
+  /** One long pause is no sign of more to come, so it counts for little. */
+  private synchronized void ticked(long lateNanos) {
+    long late = Math.clamp(lateNanos, 0, WAIT.toNanos());
+    lagNanos += (late - lagNanos) * (late + TICK.toNanos()) / LAG_SPAN_NANOS;
   }
 
   private synchronized Node answerer(Route route) {

@@ -4,8 +4,8 @@ import static io.isochron.core.error.Invariants.invariant;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.PartStreams;
@@ -39,7 +39,7 @@ public final class Write {
     private final long claims;
     private final List<Integer> tables;
     private final @Nullable String label;
-    private final int deeds;
+    private final int events;
     private final Runnable restoreDefinitions;
 
     /** What all the connections had staged; null if the write was not shared. */
@@ -51,7 +51,7 @@ public final class Write {
       claims = write.claims;
       tables = List.copyOf(write.tables);
       label = write.label;
-      deeds = write.deeds;
+      events = write.events;
       restoreDefinitions = write.branch.savepoint();
       this.staged = staged;
     }
@@ -70,9 +70,9 @@ public final class Write {
   private @Nullable Long readDelta;
   private boolean shared;
   private boolean ended;
-  private int deeds;
+  private int events;
 
-  /** Counts its tries to change its tables, label or deeds, so that most rewinds need no entry. */
+  /** Counts its tries to change its tables, label or events, so that most rewinds need no entry. */
   private long claims;
 
   private @Nullable Mark oldestMark;
@@ -134,12 +134,16 @@ public final class Write {
 
   /** False if it has only definitions that take none, such as grants. */
   public boolean needsDelta() {
-    return !openedToDefine || shared || deeds > 0 || !tables.isEmpty() || branch.makesDelta();
+    return !openedToDefine || shared || events > 0 || !tables.isEmpty() || branch.makesDelta();
   }
 
   /** Whether other connections may have staged changes too. */
   public boolean isShared() {
     return shared;
+  }
+
+  public boolean holdsTables() {
+    return !tables.isEmpty();
   }
 
   /** Those of some tables that it does not hold. */
@@ -282,10 +286,10 @@ public final class Write {
   }
 
   /** Has its commit recorded as an event. */
-  public void describe(Deed deed) {
+  public void describe(AuditEvent action) {
     claims++;
-    writes.leases().submitUnsaved(new Command.Describe(id, deed), maxWait);
-    deeds++;
+    writes.leases().submitUnsaved(new Command.Describe(id, action), maxWait);
+    events++;
   }
 
   /** Sets a savepoint, between statements. Blocks only if the write is shared. */
@@ -333,7 +337,7 @@ public final class Write {
         writes
             .leases()
             .submitUnsaved(
-                new Command.Rewind(id, mark.tables, mark.label, mark.deeds, streams, withdrawn),
+                new Command.Rewind(id, mark.tables, mark.label, mark.events, streams, withdrawn),
                 maxWait);
       }
       later.forEach(JoinedStream::end);
@@ -344,7 +348,7 @@ public final class Write {
     }
     tables.retainAll(mark.tables);
     label = mark.label;
-    deeds = mark.deeds;
+    events = mark.events;
     claims = mark.claims;
     torn = false;
     changing = false;

@@ -13,6 +13,7 @@ import io.isochron.nodeapi.StageCalls;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
 import io.isochron.testkit.sim.SimWorld;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -113,6 +114,31 @@ class WirePaceTest {
       assertThat(paced.slowness).as("%d MB/s", speed).isLessThan(1.3);
       assertThat(paced.waitMillis).as("%d MB/s", speed).isLessThan(60);
     }
+  }
+
+  @Test
+  void aGatewayThatIsStarvedOfCoresDoesNotTakeThatForAQueue() {
+    Outcome paced =
+        simulate(
+            clock -> {
+              LongSupplier forACore = () -> clock.random().nextLong(60 * MILLI);
+              return receive(new Links(oversleeping(clock, forACore), 80, forACore));
+            });
+    assertThat(paced.slowness).isLessThan(1.5);
+    assertThat(paced.waitMillis).isLessThan(150);
+  }
+
+  private static Scheduler oversleeping(Scheduler clock, LongSupplier nanos) {
+    return (Scheduler)
+        Proxy.newProxyInstance(
+            Scheduler.class.getClassLoader(),
+            new Class<?>[] {Scheduler.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("sleep")) {
+                clock.sleep(Duration.ofNanos(nanos.getAsLong()));
+              }
+              return method.invoke(clock, arguments);
+            });
   }
 
   private static Outcome run(int speed, boolean echoes, Function<Scheduler, LongSupplier> delay) {

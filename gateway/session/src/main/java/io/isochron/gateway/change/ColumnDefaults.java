@@ -11,6 +11,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.ComputedDefault;
+import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.StoredExpression;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
@@ -56,8 +57,12 @@ final class ColumnDefaults {
       return new ConstraintChange.SetDefault(
           column.name(), null, new ComputedDefault(stored, ComputedDefault.Identity.NONE));
     }
-    String constant =
-        Violations.text(column.type(), Expressions.compute(session, value, 1), ZoneOffset.UTC);
+    DataType kept = unrounded(column.type());
+    Expr exact =
+        kept.equals(column.type())
+            ? value
+            : StoredExpressions.value(stored, new Column(0, column.name(), kept, false, null));
+    String constant = Violations.text(kept, Expressions.compute(session, exact, 1), ZoneOffset.UTC);
     return new ConstraintChange.SetDefault(column.name(), constant, null);
   }
 
@@ -69,6 +74,14 @@ final class ColumnDefaults {
         state,
         new Column(0, given.name(), given.type(), given.notNull(), null),
         given.byDefault());
+  }
+
+  /**
+   * The type in which a column's constant default is kept. Its seconds are rounded at each use, as
+   * in PostgreSQL, so that they come back if the column gets more digits.
+   */
+  static DataType unrounded(DataType type) {
+    return type.hasSeconds() ? type.unlimited() : type;
   }
 
   /**

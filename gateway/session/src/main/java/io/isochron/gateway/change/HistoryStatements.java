@@ -11,8 +11,10 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
 import io.isochron.core.schema.DataType;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.traffic.ReadWatch;
 import io.isochron.pgvalues.ValueFormats;
 import java.time.ZoneOffset;
 import java.util.Collection;
@@ -44,10 +46,15 @@ final class HistoryStatements {
             session.warn(SqlState.WARNING.error(trouble));
           }
         };
-    Pace pace = Pace.brisk(state, session.settings().maxWait(), abandoned::get, warn);
+    Scheduler scheduler = session.cluster().scheduler();
+    ReadWatch reads =
+        new ReadWatch(session.cluster().traffic(), session.cluster().catalog(), scheduler);
+    Pace pace =
+        Pace.brisk(state, session.settings().maxWait(), abandoned::get, warn)
+            .givingWay(state, scheduler.threads(Scheduler.Pool.LOOKUP), reads::clientsRead);
     Runnable move = () -> session.cluster().archiver().archiveOnRequest(table.id(), horizon, pace);
     try {
-      session.cancellation().await(session.cluster().scheduler().spawn(Futures.asSupplier(move)));
+      session.cancellation().await(scheduler.spawn(Futures.asSupplier(move)));
     } finally {
       abandoned.set(true);
     }

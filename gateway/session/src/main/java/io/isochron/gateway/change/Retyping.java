@@ -159,11 +159,12 @@ final class Retyping {
     if (old.defaultValue() == null) {
       return null;
     }
+    DataType from = ColumnDefaults.unrounded(old.type());
+    DataType to = ColumnDefaults.unrounded(type);
     Expr constant =
-        Expr.Literal.of(
-            old.type(), ChangeLayout.defaultOf(old.type(), old.defaultValue(), ZoneOffset.UTC), 0);
+        Expr.Literal.of(from, ChangeLayout.defaultOf(from, old.defaultValue(), ZoneOffset.UTC), 0);
     return Violations.text(
-        type, Expressions.compute(session, assigned(constant, type, what), 1), ZoneOffset.UTC);
+        to, Expressions.compute(session, assigned(constant, to, what), 1), ZoneOffset.UTC);
   }
 
   /** A wider type changes no equality, but may change what a condition says. */

@@ -1,7 +1,7 @@
 package io.isochron.gateway.change;
 
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
@@ -118,7 +118,7 @@ public final class Undo {
 
   private void finish(String kind, String object, String detail) {
     Checks.afterStatement(session);
-    session.transaction().describe(Deed.of(kind, object, detail), session.settings());
+    session.transaction().describe(AuditEvent.of(kind, object, detail), session.settings());
   }
 
   private List<Table> changedBy(long delta) {

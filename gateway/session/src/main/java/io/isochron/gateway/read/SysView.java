@@ -10,9 +10,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.EngineList;
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdRange;
-import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Node;
@@ -405,14 +405,14 @@ enum SysView {
   }
 
   private static List<@Nullable Object> row(EventRecord event) {
-    Deed deed = event.deed();
+    AuditEvent action = event.action();
     return Cells.row(
         event.happenedAt(),
         event.latestDelta(),
         event.user(),
-        deed.kind(),
-        deed.object(),
-        deed.detail(),
+        action.kind(),
+        action.object(),
+        action.detail(),
         event.number());
   }
 

@@ -35,6 +35,9 @@ public final class OwnDefinitions {
   /** Whether the running statement has had an effect, so that it cannot begin again. */
   private boolean hasSubmitted;
 
+  /** Whether the write held a table when the latest statement ended. */
+  private boolean heldTables;
+
   /** The state on which the running statement has resolved its names. */
   private @Nullable CatalogState resolvedOn;
 
@@ -107,11 +110,40 @@ public final class OwnDefinitions {
               .pastNameLocks(session.patience(), () -> runOnLatest(statement));
     } finally {
       running = false;
+      Write write = session.transaction().ownWrite();
+      heldTables = write != null && write.holdsTables();
     }
     if (last) {
       session.commitAhead();
     }
     return result;
+  }
+
+  /**
+   * Runs a whole statement with which its transaction ends. The catalog rolls back the writes of a
+   * gateway that it has not heard for a while, and then a statement that is alone runs once more.
+   * One that held a table, a label or an advisory lock does not, since others may have wanted that.
+   * Nor does one beside temporary tables, of which the session keeps notes.
+   */
+  public Result runLast(Supplier<Result> statement) {
+    Transaction transaction = session.transaction();
+    boolean repeatable =
+        transaction.isBlank(session.settings())
+            && session.settings().ifSet(Setting.LABEL) == null
+            && !session.advisoryLocks().holdsAny()
+            && session.temporary().name() == null;
+    try {
+      return run(statement, true);
+    } catch (IsochronException e) {
+      repeatable &= !heldTables && session.temporary().name() == null;
+      if (!repeatable || e.state() != SqlState.ROLLED_BACK) {
+        throw e;
+      }
+    }
+    transaction.release(session.settings());
+    transaction.forgetSnapshot();
+    rolledBack();
+    return run(statement, true);
   }
 
   private Result runOnLatest(Supplier<Result> statement) {

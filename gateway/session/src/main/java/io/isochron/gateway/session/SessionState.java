@@ -424,6 +424,13 @@ public final class SessionState {
         throw ending.releaseAfter(e, settings());
       }
     }
+    if (ending.ownsWrite() || ending.isUnlocked()) {
+      try {
+        client.beginCommit();
+      } catch (IsochronException e) {
+        throw ending.releaseAfter(e, settings());
+      }
+    }
     Long delta = ending.commit(settings(), rowRules, client::requireConnected);
     if (delta != null) {
       noteCommit(delta);

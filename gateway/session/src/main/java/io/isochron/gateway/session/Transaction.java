@@ -3,8 +3,8 @@ package io.isochron.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
@@ -579,11 +579,11 @@ public final class Transaction {
   }
 
   /** Has the commit of its write, which it opens if need be, recorded as an event. */
-  public void describe(Deed deed, Settings settings) {
+  public void describe(AuditEvent action, Settings settings) {
     if (joins(settings)) {
-      cluster.writes().run(new Command.Describe(joined.id(), deed), settings.maxWait());
+      cluster.writes().run(new Command.Describe(joined.id(), action), settings.maxWait());
     } else {
-      claim(List.of(), false, settings).describe(deed);
+      claim(List.of(), false, settings).describe(action);
     }
   }
 

@@ -86,3 +86,17 @@ alter table fresh rename to fresher
 commit
 select * from fresher
 alter table if exists fresh rename to other
+
+-- A default's seconds are rounded at each use, so a wider column gets them back.
+create table rounded (k int primary key, t time(0) default '04:05:06.789', s timestamp(1) default '2026-01-02 03:04:05.678901', z timestamptz(0) default '1983-01-19 09:05:14.322189+00')
+insert into rounded (k) values (1)
+insert into rounded values (2, default, default, default)
+insert into rounded (k) select 3
+alter table rounded add a time(1) default '01:02:03.456'
+insert into rounded (k) values (4)
+select * from rounded order by k
+alter table rounded alter t type time(2), alter s type timestamp(3)
+insert into rounded (k) values (5)
+alter table rounded alter t type time, alter s type timestamp, alter z type timestamptz, alter a type time
+insert into rounded (k) values (6)
+select * from rounded order by k

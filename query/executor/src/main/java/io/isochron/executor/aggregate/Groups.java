@@ -107,18 +107,15 @@ public final class Groups {
   private int[] number(Rows rows) {
     int next = table.size();
     int[] groups = numbers.add(rows);
-    for (int row = 0; next < table.size(); row++) {
-      if (groups[row] == next) {
-        for (int i = 0; i < keys.length; i++) {
-          keys[i].append(rows.column(i), row);
-        }
-        next++;
-      }
+    int[] firsts = new int[table.size() - next];
+    for (int row = 0, found = 0; found < firsts.length; row++) {
+      firsts[found] = row;
+      found += groups[row] == next + found ? 1 : 0;
     }
-    if (table.size() > capacity) {
-      capacity = Bytes.grown(capacity, table.size());
-      everyAccumulator().forEach(accumulator -> accumulator.grow(capacity));
+    for (int i = 0; firsts.length > 0 && i < keys.length; i++) {
+      keys[i].appendRows(rows.column(i), firsts, 0, firsts.length);
     }
+    growAccumulators(table.size());
     for (int i = 0; i < keys.length; i++) {
       Extreme spelling = spellings[i];
       if (spelling != null) {
@@ -126,6 +123,24 @@ public final class Groups {
       }
     }
     return groups;
+  }
+
+  /** Saves finding out that the keys have many values. */
+  void expectMany() {
+    numbers.bypass();
+  }
+
+  /** Makes room for so many groups in all. */
+  void reserve(int groups) {
+    table.reserve(groups);
+    growAccumulators(groups);
+  }
+
+  private void growAccumulators(int groups) {
+    if (groups > capacity) {
+      capacity = Bytes.grown(capacity, groups);
+      everyAccumulator().forEach(accumulator -> accumulator.grow(capacity));
+    }
   }
 
   private Stream<Accumulator> everyAccumulator() {

@@ -14,6 +14,7 @@ import io.isochron.executor.operator.ExternalSort;
 import io.isochron.executor.plan.AggregateCall;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.SortKey;
+import io.isochron.executor.rows.KeyForecast;
 import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.RowHashes;
@@ -240,6 +241,15 @@ public final class HashAggregation implements HashPartitions.Operator {
   @Override
   public RowCursor open(List<Spool> inputs, Task task) {
     Groups groups = new Groups(keyTypes, calls);
+    if (bypasses) {
+      groups.expectMany();
+    }
+    KeyForecast forecast =
+        new KeyForecast(
+            load(inputs) > task.sizes().leaf()
+                ? 0
+                : inputs.get(PARTIAL).rows() + inputs.get(RAW).rows(),
+            groups::reserve);
     try (Memory.Share share = task.memory().share("grouping")) {
       for (int kind : List.of(PARTIAL, RAW)) {
         inputs
@@ -248,6 +258,7 @@ public final class HashAggregation implements HashPartitions.Operator {
             .drain(
                 rows -> {
                   add(rows, kind, groups);
+                  forecast.note(rows.count(), groups.size());
                   share.set(groups.byteSize());
                 });
       }

@@ -14,9 +14,11 @@ import io.isochron.executor.plan.AggregateCall;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.SortKey;
+import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
+import io.isochron.executor.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -82,7 +84,10 @@ public final class RangeAggregation implements RangePartitions.Operator {
                 IntStream.range(0, keyTypes.size()),
                 streamed.stream().flatMapToInt(i -> IntStream.range(starts[i], starts[i + 1])))
             .toArray();
-    RowCursor input = rows.read(task).map(it -> it.pick(columns));
+    boolean needsAll = !streamed.isEmpty() || keyTypes.stream().anyMatch(ValueOrder::isLoose);
+    RowCursor input =
+        (needsAll ? rows.read(task) : Cursors.limit(rows.read(task), 0, 1))
+            .map(it -> it.pick(columns));
     Rows plain = only(fold(keyTypes, streamed.stream().map(calls::get).toList(), input, task));
     Vector[] results = Arrays.copyOf(plain.columns(), keyTypes.size() + calls.size());
     for (int i = 0; i < calls.size(); i++) {

@@ -145,8 +145,7 @@ public final class Evaluators {
     if (table == null
         || table.size() != keys.count()
         || !Arrays.equals(table.find(keys), IntStream.range(0, keys.count()).toArray())) {
-      table = new KeyTable(types);
-      int[] _ = table.add(keys);
+      table = KeyTable.of(types, keys);
       keep(table.byteSize());
       numberings.put(types, table);
     }

@@ -37,8 +37,7 @@ final class InConstants implements Evaluator {
       Vector values = compute.get();
       Allowance allowance = evaluators.allowance();
       allowance.use((long) BUILDING_BYTES * values.size() + 3 * values.byteSize());
-      KeyTable set = new KeyTable(List.of(type));
-      int[] _ = set.add(new Rows(values.size(), values));
+      KeyTable set = KeyTable.of(List.of(type), new Rows(values.size(), values));
       allowance.settle(allowance.alive());
       evaluators.keep(set.byteSize());
       candidates = new Candidates(set, values.mayHaveNulls());

@@ -63,12 +63,12 @@ final class Logic {
 
   /** Makes the answers NULL in the rows where an operand is. */
   static LongVector unknownWhereNull(LongVector answers, Vector operand) {
-    for (int row = 0; operand.mayHaveNulls() && row < answers.size(); row++) {
-      if (operand.isNull(row)) {
-        answers.values()[row] = 0;
-        answers.markNull(row);
-      }
-    }
+    Rows.forEachNull(
+        operand,
+        row -> {
+          answers.values()[row] = 0;
+          answers.markNull(row);
+        });
     return answers;
   }
 

@@ -11,12 +11,16 @@ final class Bounds {
   /** How many bytes all the keys begin with. */
   private final int shared;
 
-  /** Each key's next eight bytes, as numbers that sort signed, padded to a power of two. */
+  /** The first eight of those. */
+  private final long sharedWord;
+
+  /** Each key's next 63 bits, padded to a power of two. */
   private final long[] words;
 
   Bounds(BytesVector keys) {
     this.keys = keys;
     shared = Math.max(0, Arrays.mismatch(keys.get(0), keys.get(keys.size() - 1)));
+    sharedWord = Bytes.prefix(keys.data(), keys.start(0), keys.start(0) + shared);
     words = new long[2 * Integer.highestOneBit(keys.size())];
     Arrays.setAll(words, i -> i < keys.size() ? word(keys, i) : Long.MAX_VALUE);
   }
@@ -25,30 +29,48 @@ final class Bounds {
     return 2 * keys.size() + 1;
   }
 
+  /** All rows take each step of the search together, without a branch, so that they overlap. */
   long[] rangesOf(BytesVector others) {
     long[] ranges = new long[others.size()];
     for (int row = 0; row < ranges.length; row++) {
-      ranges[row] = rangeOf(others, row);
+      ranges[row] = word(others, row);
+    }
+    int[] below = new int[ranges.length];
+    for (int step = words.length / 2; step > 0; step /= 2) {
+      for (int row = 0; row < below.length; row++) {
+        below[row] += step & (int) (words[below[row] + step - 1] - ranges[row] >> 63);
+      }
+    }
+    for (int row = 0; row < ranges.length; row++) {
+      ranges[row] = rangeOf(others, row, ranges[row], below[row]);
     }
     return ranges;
   }
 
-  private int rangeOf(BytesVector others, int row) {
+  /** Compares the bytes that all the keys begin with to those of another. */
+  private int compareStart(BytesVector others, int row) {
     int start = others.start(row);
     int end = Math.min(start + shared, others.end(row));
+    if (shared <= Long.BYTES && end - start == shared) {
+      return Long.compareUnsigned(Bytes.prefix(others.data(), start, end), sharedWord);
+    }
     int first = keys.start(0);
-    int order =
-        Arrays.compareUnsigned(others.data(), start, end, keys.data(), first, first + shared);
+    return Arrays.compareUnsigned(others.data(), start, end, keys.data(), first, first + shared);
+  }
+
+  private int rangeOf(BytesVector others, int row, long word, int lesserWords) {
+    int order = compareStart(others, row);
     if (order != 0) {
       return order < 0 ? 0 : 2 * keys.size();
     }
-    long word = word(others, row);
-    int below = 0;
-    for (int step = words.length / 2; step > 0; step /= 2) {
-      below += words[below + step - 1] < word ? step : 0;
-    }
+    int below = lesserWords;
     if (words[below] != word) {
       return 2 * below;
+    }
+    if (below < keys.size()
+        && others.length(row) == keys.length(below)
+        && others.length(row) < shared + Long.BYTES) {
+      return 2 * below + 1;
     }
     for (int above = keys.size(), at = below; below < above; at = (below + above) >>> 1) {
       order = others.compare(row, keys, at);
@@ -64,6 +86,6 @@ final class Bounds {
   }
 
   private long word(BytesVector all, int row) {
-    return Bytes.prefix(all.data(), all.start(row) + shared, all.end(row)) ^ Long.MIN_VALUE;
+    return Bytes.prefix(all.data(), all.start(row) + shared, all.end(row)) >>> 1;
   }
 }

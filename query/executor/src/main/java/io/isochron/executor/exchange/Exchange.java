@@ -1,9 +1,9 @@
 package io.isochron.executor.exchange;
 
 import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
-import io.isochron.core.bytes.Bytes;
 import io.isochron.executor.rows.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -119,12 +119,16 @@ public final class Exchange implements AutoCloseable {
 
   /** Deals out one source's rows. It collects many first, so that no chunk is tiny. */
   public final class Writer {
+    /** The objects around one column of a batch that waits. */
+    private static final int BYTES_A_COLUMN = 96;
+
+    private record Routed(Rows rows, short[] partitions) {}
+
     private final int source;
     private final long mostWeight;
-    private Vector[] columns = {};
-    private short[] partitionOf = {};
+    private final List<Routed> waiting = new ArrayList<>();
+    private final int[] counts = new int[fanOut];
     private int[] order = {};
-    private int count;
     private long weight;
 
     public Writer(int source, Sizes sizes) {
@@ -133,43 +137,77 @@ public final class Exchange implements AutoCloseable {
     }
 
     public void add(Rows rows, long[] partitions) {
-      if (columns.length < rows.width()) {
-        columns = Stream.of(rows.columns()).map(it -> it.emptyLike(0)).toArray(Vector[]::new);
+      short[] narrow = new short[rows.count()];
+      for (int row = 0; row < narrow.length; row++) {
+        narrow[row] = (short) partitions[row];
+        counts[narrow[row]]++;
       }
-      if (partitionOf.length < count + rows.count()) {
-        partitionOf =
-            Arrays.copyOf(
-                partitionOf, Bytes.grown(partitionOf.length, (long) count + rows.count()));
-      }
-      for (int i = 0; i < columns.length; i++) {
-        columns[i].appendRange(rows.column(i), 0, rows.count());
-      }
-      for (int row = 0; row < rows.count(); row++) {
-        partitionOf[count + row] = (short) partitions[row];
-      }
-      count += rows.count();
-      weight += Sizes.weight(rows);
+      waiting.add(new Routed(rows, narrow));
+      weight += Sizes.weight(rows) + (long) BYTES_A_COLUMN * rows.width();
       if (weight >= mostWeight) {
         flush();
       }
     }
 
+    /** Copies a batch at a time, so that it stays in the cache while its rows are picked. */
     public void flush() {
-      if (count == 0) {
+      if (waiting.isEmpty()) {
         return;
       }
-      int[] ends = sortByPartition();
+      Vector[][] targets = emptyPartitions();
+      for (Routed batch : waiting) {
+        int[] ends = sortByPartition(batch.partitions);
+        for (int i = 0; i < batch.rows.width(); i++) {
+          for (int partition = 0, from = 0; partition < fanOut; from = ends[partition++]) {
+            if (from < ends[partition]) {
+              targets[partition][i].appendRows(batch.rows.column(i), order, from, ends[partition]);
+            }
+          }
+        }
+      }
+      waiting.clear();
+      save(targets);
+      Arrays.fill(counts, 0);
+      weight = 0;
+    }
+
+    /** The columns of each partition that has rows waiting, with just the room for those. */
+    private Vector[][] emptyPartitions() {
+      Rows first = waiting.getFirst().rows;
+      Vector[][] targets = new Vector[fanOut][first.width()];
+      for (int i = 0; i < first.width(); i++) {
+        int[] bytes = first.column(i) instanceof BytesVector ? bytesOf(i) : null;
+        for (int partition = 0; partition < fanOut; partition++) {
+          if (counts[partition] > 0) {
+            targets[partition][i] =
+                bytes == null
+                    ? new LongVector(counts[partition])
+                    : new BytesVector(counts[partition], bytes[partition]);
+          }
+        }
+      }
+      return targets;
+    }
+
+    private int[] bytesOf(int column) {
+      int[] bytes = new int[fanOut];
+      for (Routed batch : waiting) {
+        int[] offsets = ((BytesVector) batch.rows.column(column)).offsets();
+        short[] partitions = batch.partitions;
+        for (int row = 0; row < partitions.length; row++) {
+          bytes[partitions[row]] += offsets[row + 1] - offsets[row];
+        }
+      }
+      return bytes;
+    }
+
+    private void save(Vector[][] partitions) {
       List<Rows> batches = new ArrayList<>();
       List<Spool> targets = new ArrayList<>();
-      for (int partition = 0, from = 0; partition < fanOut; partition++) {
-        for (int to; from < ends[partition]; from = to) {
-          to = Math.min(ends[partition], from + Batch.ROWS);
-          Vector[] some = new Vector[columns.length];
-          for (int i = 0; i < some.length; i++) {
-            some[i] = columns[i].emptyLike(to - from);
-            some[i].appendRows(columns[i], order, from, to);
-          }
-          batches.add(new Rows(to - from, some));
+      for (int partition = 0; partition < fanOut; partition++) {
+        Rows all = new Rows(counts[partition], partitions[partition]);
+        for (int from = 0; from < all.count(); from += Batch.ROWS) {
+          batches.add(all.slice(from, Math.min(all.count(), from + Batch.ROWS)));
           targets.add(spools(source).get(partition));
         }
       }
@@ -177,26 +215,22 @@ public final class Exchange implements AutoCloseable {
       for (int i = 0; i < chunks.size(); i++) {
         targets.get(i).add(chunks.get(i));
       }
-      for (Vector column : columns) {
-        column.truncate(0);
-      }
-      count = 0;
-      weight = 0;
     }
 
     /** Fills {@link #order}, and returns where each partition's rows end in it. */
-    private int[] sortByPartition() {
+    private int[] sortByPartition(short[] partitionOf) {
       int[] next = new int[fanOut + 1];
-      for (int row = 0; row < count; row++) {
-        next[partitionOf[row] + 1]++;
+      for (short partition : partitionOf) {
+        next[partition + 1]++;
       }
       for (int partition = 1; partition < fanOut; partition++) {
         next[partition] += next[partition - 1];
       }
-      order = order.length < count ? new int[partitionOf.length] : order;
-      for (int row = 0; row < count; row++) {
-        order[next[partitionOf[row]]++] = row;
+      int[] rows = order.length < partitionOf.length ? new int[partitionOf.length] : order;
+      for (int row = 0; row < partitionOf.length; row++) {
+        rows[next[partitionOf[row]]++] = row;
       }
+      order = rows;
       return next;
     }
   }

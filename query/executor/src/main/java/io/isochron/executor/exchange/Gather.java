@@ -20,6 +20,10 @@ final class Gather implements RowCursor {
   private final Parts parts;
   private final Task leader;
   private final Memory.Share spare;
+
+  /** Pays instead of {@link #spare} if the rows that are to be read have filled the buffers. */
+  private final Memory.Share aside;
+
   private final Deque<Slot> open = new ArrayDeque<>();
   private final Deque<Rows> ready = new ArrayDeque<>();
   private int nextPart;
@@ -33,6 +37,7 @@ final class Gather implements RowCursor {
     this.parts = parts;
     this.leader = leader;
     spare = leader.buffers().share("reading ahead");
+    aside = leader.memory().apart().share("reading ahead");
     leader.prepareForks();
   }
 
@@ -79,7 +84,7 @@ final class Gather implements RowCursor {
       filling.finish();
       rows.close();
       task.close();
-      spare.add(isPaid ? -task.sizes().taskBytes() : 0);
+      (aside.bytes() > 0 ? aside : spare).add(isPaid ? -task.sizes().taskBytes() : 0);
     }
   }
 
@@ -129,8 +134,9 @@ final class Gather implements RowCursor {
 
   /** It leaves half of the query's buffers to whatever reads its rows. */
   private boolean reserve() {
-    long bytes = spare.bytes() + leader.sizes().taskBytes();
-    return bytes <= leader.buffers().limit() / 2 && spare.trySet(bytes);
+    long bytes = leader.sizes().taskBytes();
+    return spare.bytes() + aside.bytes() + bytes <= leader.buffers().limit() / 2
+        && (spare.tryAdd(bytes) || aside.tryAdd(bytes));
   }
 
   @Override
@@ -139,5 +145,6 @@ final class Gather implements RowCursor {
     open.forEach(Slot::close);
     open.clear();
     spare.close();
+    aside.close();
   }
 }

@@ -184,10 +184,17 @@ public final class Lookahead implements Parts {
   /** A part that is put aside keeps its memory, so all but one need some to spare. */
   private int threads() {
     int threads = 1;
-    while (threads < leader.threads() && spare.trySet(threads * leader.sizes().taskBytes())) {
+    while (threads < leader.threads() && reserve(threads * leader.sizes().taskBytes())) {
       threads++;
     }
     return threads;
+  }
+
+  /** The rows that the parts are about to read may have filled the buffers. */
+  private boolean reserve(long bytes) {
+    return spare.trySet(bytes)
+        || bytes <= leader.buffers().limit() / 2
+            && aside.trySet(Math.max(aside.bytes(), bytes - spare.bytes()));
   }
 
   /** The rows that have been seen, before any that fails. */

@@ -7,6 +7,7 @@ import io.isochron.executor.eval.Evaluators;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Types;
+import io.isochron.executor.rows.KeyForecast;
 import io.isochron.executor.rows.KeyTable;
 import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowBuffer;
@@ -30,8 +31,10 @@ final class JoinTable {
   /** Integer keys that fill this share of their range are their own numbers, with no hashing. */
   private static final int SPARSEST = 8;
 
-  /** If so many rows have no key twice, the others are taken to have keys of their own too. */
-  private static final int TELLING_ROWS = 4096;
+  /** An array that stays in the cache may be far emptier. */
+  private static final int SPARSEST_IF_SMALL = 128;
+
+  private static final int SMALL_SPAN = 1 << 16;
 
   private final BitSet matchesNull;
   private final Rows rows;
@@ -97,19 +100,24 @@ final class JoinTable {
         range.accept(values.get(row));
       }
     }
-    long most = Math.min(SPARSEST * range.getCount(), 1 << 28);
+    long most =
+        Math.min(
+            SPARSEST * range.getCount()
+                + Math.min(SPARSEST_IF_SMALL * range.getCount(), SMALL_SPAN),
+            1 << 28);
     return Long.compareUnsigned(range.getMax() - range.getMin(), most) < 0 ? range : null;
   }
 
   /** Leaves the number of each row's key in {@link #nextOfKey}. */
   private void number(List<Rows> keys, int span, Memory.Share share) {
     int at = 0;
+    KeyForecast forecast =
+        new KeyForecast(nextOfKey.length, hashed == null ? _ -> {} : hashed::reserve);
     for (Rows batch : keys) {
       long before = hashed == null ? 0 : hashed.byteSize();
-      if (hashed != null && at >= TELLING_ROWS && hashed.size() == at) {
-        hashed.reserve(nextOfKey.length);
-      }
+
       int[] numbers = hashed == null ? distances(batch, span) : hashed.add(batch);
+      forecast.note(numbers.length, hashed == null ? 0 : hashed.size());
       share.add((hashed == null ? 0 : hashed.byteSize()) - before - batch.byteSize());
       System.arraycopy(numbers, 0, nextOfKey, at, numbers.length);
       at += numbers.length;

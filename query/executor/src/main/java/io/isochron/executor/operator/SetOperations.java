@@ -34,7 +34,7 @@ public final class SetOperations implements HashPartitions.Operator {
     if (right.isAtMost(Long.MAX_VALUE, leaf)
         && (!holdsLeft || left.isAtMost(Long.MAX_VALUE, leaf - right.weight()))) {
       task.admit(left.weight() + right.weight());
-      return Parts.of(sifted(left.gather(task), right.gather(task), task));
+      return Parts.of(sifted(left.gather(task), right.gather(task), right.rows(), task));
     }
     return HashPartitions.run(task, List.of(left, right), this);
   }
@@ -51,14 +51,19 @@ public final class SetOperations implements HashPartitions.Operator {
 
   @Override
   public RowCursor open(List<Spool> inputs, Task task) {
-    return sifted(inputs.getFirst().drain(task), inputs.getLast().drain(task), task);
+    long rows = inputs.getLast().rows() + (holdsLeft ? inputs.getFirst().rows() / 8 : 0);
+    return sifted(
+        inputs.getFirst().drain(task),
+        inputs.getLast().drain(task),
+        load(inputs) > task.sizes().leaf() ? 0 : rows,
+        task);
   }
 
-  private RowCursor sifted(RowCursor left, RowCursor right, Task task) {
+  private RowCursor sifted(RowCursor left, RowCursor right, long expectedRows, Task task) {
     Tally tally = new Tally(operation, task.memory());
     return Cursors.lazy(
             () -> {
-              right.drain(tally::count);
+              tally.count(right, expectedRows);
               return left.map(tally::sift);
             })
         .onClose(tally::close);

@@ -10,7 +10,6 @@ import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowBuffer;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
-import io.isochron.executor.rows.Selection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -87,12 +86,7 @@ public final class Sorter {
   private void add(Rows rows) {
     Rows last = threshold;
     Rows keys = rows.pick(keyColumns);
-    buffer.add(
-        last == null
-            ? rows
-            : new Selection(rows.count())
-                .keep(row -> collation.compare(keys, row, last, 0) < 0)
-                .of(rows));
+    buffer.add(last == null ? rows : collation.before(keys, last).of(rows));
     if (buffer.count() / 2 > Math.max(wanted, Batch.ROWS / 8)) {
       Rows kept = buffer.rows().select(order(), (int) wanted);
       threshold = kept.pick(keyColumns).slice(kept.count() - 1, kept.count());

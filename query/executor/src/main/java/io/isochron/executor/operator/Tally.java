@@ -2,8 +2,10 @@ package io.isochron.executor.operator;
 
 import io.isochron.core.bytes.Bytes;
 import io.isochron.executor.plan.Plan;
+import io.isochron.executor.rows.KeyForecast;
 import io.isochron.executor.rows.KeyTable;
 import io.isochron.executor.rows.Memory;
+import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.executor.rows.Selection;
 import java.util.Arrays;
@@ -25,8 +27,17 @@ public final class Tally implements AutoCloseable {
     share = memory.share(operation.operator().name());
   }
 
-  /** Takes rows of the right input. */
-  public void count(Rows rows) {
+  /** Takes the right input, and closes it. If its rows hardly repeat, room is made for so many. */
+  public void count(RowCursor right, long expectedRows) {
+    KeyForecast forecast = new KeyForecast(expectedRows, table::reserve);
+    right.drain(
+        rows -> {
+          count(rows);
+          forecast.note(rows.count(), table.size());
+        });
+  }
+
+  private void count(Rows rows) {
     for (int number : add(rows)) {
       counts[number] = all ? counts[number] + 1 : 1;
     }

@@ -42,9 +42,9 @@ public final class Statistics {
     return (double) table.shardCount() * Math.max(1, count(table.inShards(0, 1)));
   }
 
-  /** Of an expression over the pipeline's output. */
-  public double distinctValues(Pipeline table, Expr key) {
-    return of(table, List.of(List.of(key))).distinct.getFirst();
+  /** Of some expressions together, over the pipeline's output. */
+  public double distinctValues(Pipeline table, List<Expr> key) {
+    return of(table, List.of(key)).distinct.getFirst();
   }
 
   /** Each key is some expressions over the pipeline's output. */

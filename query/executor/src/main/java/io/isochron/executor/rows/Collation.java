@@ -59,6 +59,25 @@ public final class Collation {
     return 0;
   }
 
+  /** Selects the rows that come before the only one of {@code bound}. */
+  public Selection before(Rows rows, Rows bound) {
+    Selection some = new Selection(rows.count());
+    if (orders.length > 0
+        && rows.column(0) instanceof LongVector first
+        && !isDouble(0)
+        && !bound.column(0).isNull(0)) {
+      long flip = keys.getFirst().descending() ? -1 : 0;
+      long limit = ((LongVector) bound.column(0)).get(0) ^ flip;
+      long[] mayPass = new long[rows.count()];
+      for (int row = 0; row < mayPass.length; row++) {
+        mayPass[row] = (first.get(row) ^ flip) <= limit ? 1 : 0;
+      }
+      Rows.forEachNull(first, row -> mayPass[row] = 1);
+      some.keepTrue(new LongVector(mayPass, mayPass.length));
+    }
+    return some.keep(position -> compare(rows, some.get(position), bound, 0) < 0);
+  }
+
   /**
    * Marks each row whose value of one key differs from that of the row before it.
    *

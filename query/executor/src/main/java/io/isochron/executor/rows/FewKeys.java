@@ -30,6 +30,12 @@ public final class FewKeys {
     columns = width == 0 ? null : Stream.generate(ValueCodes::new).limit(width).toList();
   }
 
+  /** Turns the cache off. */
+  public void bypass() {
+    columns = null;
+    known = new int[0];
+  }
+
   /** As {@link KeyTable#add}. */
   public int[] add(Rows rows) {
     int[] numbers = columns == null || rows.count() < LEAST_ROWS ? null : indexes(rows, columns);
@@ -57,8 +63,7 @@ public final class FewKeys {
       codes.get(i).encode(rows.column(i), bits, indexes);
       bits += codes.get(i).bits();
       if (codes.get(i).hasOverflowed() || bits > MOST_BITS) {
-        columns = null;
-        known = new int[0];
+        bypass();
         return null;
       }
     }

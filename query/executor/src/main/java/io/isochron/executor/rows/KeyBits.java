@@ -13,6 +13,9 @@ public final class KeyBits {
   /** Up to this size a filter is cheap to send, so few keys get a word each. */
   private static final int SMALL_WORDS = 2048;
 
+  /** Each shard gets a copy. Two million keys in this many words let one stranger in six pass. */
+  private static final int MOST_WORDS = 1 << 17;
+
   private static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
   private KeyBits() {}
@@ -32,13 +35,22 @@ public final class KeyBits {
 
   /** The filter of some values, of which none is NULL and about {@code count} are distinct. */
   public static byte[] of(Vector values, int count) {
+    byte[] filter = empty(count);
+    add(filter, values);
+    return filter;
+  }
+
+  /** A filter with room for about so many distinct values. */
+  public static byte[] empty(int count) {
     int words = Math.max(count / (Long.SIZE / BITS_A_KEY), Math.clamp(count, 1, SMALL_WORDS));
-    byte[] filter = new byte[Long.BYTES * words];
+    return new byte[Long.BYTES * Math.min(words, MOST_WORDS)];
+  }
+
+  public static void add(byte[] filter, Vector values) {
     for (long hash : hashes(values)) {
       int at = place(hash, filter);
       Bytes.setLong(filter, at, Bytes.getLong(filter, at) | bits(hash));
     }
-    return filter;
   }
 
   /** TRUE for each value that is in the filter, and for about one in 200 of the others. */

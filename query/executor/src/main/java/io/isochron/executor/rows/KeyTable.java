@@ -1,9 +1,12 @@
 package io.isochron.executor.rows;
 
+import io.isochron.core.batch.LongVector;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.value.ValueOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the distinct rows of some key columns, from 0 in the order in which they were added. NULL
@@ -17,6 +20,9 @@ public final class KeyTable {
   /** Up to this many slots, a table is kept sparse: a collision costs more than a cache line. */
   private static final int SMALL = 1 << 16;
 
+  /** From this many keys on, their room grows by less than the slots do. */
+  private static final int LARGE = 1 << 20;
+
   private final KeyWords encoder;
   private final int width;
 
@@ -28,10 +34,26 @@ public final class KeyTable {
 
   private int size;
 
+  /** A quicker way to the same numbers, until a key is added. */
+  private @Nullable DenseKeys dense;
+
   public KeyTable(List<DataType> types) {
     encoder = new KeyWords(types);
     width = KeyWords.PER_VALUE * types.size();
     keys = new long[width * capacity()];
+  }
+
+  /** A table of these keys, made for {@link #find}. */
+  public static KeyTable of(List<DataType> types, Rows keys) {
+    KeyTable table = new KeyTable(types);
+    table.reserve(keys.count());
+    int[] numbers = table.add(keys);
+    if (types.size() == 1
+        && !ValueOrder.isLoose(types.getFirst())
+        && keys.column(0) instanceof LongVector longs) {
+      table.dense = DenseKeys.of(longs, numbers);
+    }
+    return table;
   }
 
   public int size() {
@@ -41,11 +63,13 @@ public final class KeyTable {
   public long byteSize() {
     return (long) Integer.BYTES * slots.length
         + (long) Long.BYTES * keys.length
-        + encoder.byteSize();
+        + encoder.byteSize()
+        + (dense == null ? 0 : dense.byteSize());
   }
 
   /** The number of each row, which is added if it is new. */
   public int[] add(Rows rows) {
+    dense = null;
     return number(rows, true);
   }
 
@@ -65,7 +89,9 @@ public final class KeyTable {
 
   /** The number of each row, or {@link #ABSENT}. Once no more are added, any thread may call it. */
   public int[] find(Rows rows) {
-    return number(rows, false);
+    return dense == null
+        ? number(rows, false)
+        : dense.find((LongVector) rows.column(0), rows.count());
   }
 
   /** Short loops without branches come first, so that the processor overlaps their cache misses. */
@@ -137,16 +163,27 @@ public final class KeyTable {
   }
 
   private int insert(int slot, long[] words, int from) {
+    if (width * size == keys.length) {
+      keys = Arrays.copyOf(keys, width * Math.min(capacity(), size + Math.max(LARGE, size / 4)));
+    }
     System.arraycopy(words, from, keys, width * size, width);
     slots[slot] = ++size;
     if (size == capacity()) {
-      reserve(size);
+      growSlots(size);
     }
     return size - 1;
   }
 
-  /** Makes room for more than so many keys. */
+  /** Makes room for so many keys in all, like those so far. */
   public void reserve(int count) {
+    if (width * count > keys.length) {
+      keys = Arrays.copyOf(keys, width * count);
+      encoder.reserve((double) count / Math.max(size, 1));
+    }
+    growSlots(count);
+  }
+
+  private void growSlots(int count) {
     int length = slots.length;
     while (capacity(length) <= count) {
       // Small tables grow faster, since a scan of each shard fills one afresh.
@@ -159,7 +196,6 @@ public final class KeyTable {
 
   private void moveTo(int[] table) {
     slots = table;
-    keys = Arrays.copyOf(keys, width * capacity());
     int[] hashes = new int[size];
     for (int word = 0; word < width; word += KeyWords.PER_VALUE) {
       mix(keys, word, hashes);

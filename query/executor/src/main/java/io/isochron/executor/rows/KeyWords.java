@@ -34,6 +34,11 @@ final class KeyWords {
     width = PER_VALUE * types.size();
   }
 
+  /** Makes room for so many times the strings that it has. */
+  void reserve(double factor) {
+    longStrings.reserve(factor);
+  }
+
   long byteSize() {
     return longStrings.byteSize();
   }

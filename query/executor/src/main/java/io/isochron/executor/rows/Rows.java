@@ -6,6 +6,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.schema.DataType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /** Some rows, as one vector of exactly {@code count} values for each column. Never changed. */
@@ -32,6 +33,16 @@ public record Rows(int count, Vector... columns) {
   /** Roughly the memory that one value takes. */
   public static int byteSize(Vector values, int row) {
     return values instanceof BytesVector strings ? Integer.BYTES + strings.length(row) : Long.BYTES;
+  }
+
+  /** Visits the rows that are NULL, which is quick where those are few. */
+  public static void forEachNull(Vector values, IntConsumer action) {
+    for (int first = 0; values.mayHaveNulls() && first < values.size(); first += Long.SIZE) {
+      long nulls = ~values.presentBits(first) & -1L >>> -Math.min(Long.SIZE, values.size() - first);
+      for (; nulls != 0; nulls &= nulls - 1) {
+        action.accept(first + Long.numberOfTrailingZeros(nulls));
+      }
+    }
   }
 
   public int width() {

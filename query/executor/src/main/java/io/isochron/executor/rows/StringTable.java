@@ -5,6 +5,9 @@ import io.isochron.core.bytes.Bytes;
 
 /** Numbers distinct byte strings. */
 final class StringTable {
+  /** The first strings may be far longer than the others. */
+  private static final int MOST_RESERVED_BYTES = 2 << 20;
+
   private final BytesVector strings = new BytesVector(0);
 
   /** Half of a string's hash, above one more than its number; or 0. At most half are in use. */
@@ -86,14 +89,25 @@ final class StringTable {
     strings.append(values, row);
     slots[slot] = (long) hash << Integer.SIZE | strings.size();
     if (strings.size() > slots.length / 2) {
-      grow();
+      grow(2 * slots.length);
     }
     return strings.size() - 1;
   }
 
-  private void grow() {
+  /** Makes room for so many times the strings that it has. */
+  void reserve(double factor) {
+    int length = 4 * Integer.highestOneBit((int) (factor * strings.size()));
+    if (length > slots.length) {
+      grow(length);
+    }
+    byte[] _ =
+        strings.dataOf(
+            (long) Math.min(factor * strings.offsets()[strings.size()], MOST_RESERVED_BYTES));
+  }
+
+  private void grow(int length) {
     long[] old = slots;
-    slots = new long[2 * old.length];
+    slots = new long[length];
     int mask = slots.length - 1;
     for (long entry : old) {
       if (entry != 0) {

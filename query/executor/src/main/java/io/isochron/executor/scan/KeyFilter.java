@@ -6,6 +6,8 @@ import io.isochron.executor.function.Casts;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Plan;
+import io.isochron.executor.rows.KeyBits;
+import io.isochron.executor.rows.RowCursor;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,13 @@ public final class KeyFilter {
   /** The plan less most rows whose key is not wanted, where {@link #canPush}. */
   public static Plan push(Plan plan, Expr key, WantedKeys wanted) {
     return requireNonNull(push(plan, key, wanted::condition));
+  }
+
+  /** The same for about so many keys, which are too many to hold. They must sort as stored. */
+  public static Plan pushMany(Plan plan, Expr key, RowCursor wanted, int count) {
+    byte[] filter = KeyBits.empty(count);
+    wanted.drain(batch -> KeyBits.add(filter, batch.column(0)));
+    return requireNonNull(push(plan, key, (column, _, _) -> new Expr.MayBeIn(column, filter)));
   }
 
   private static @Nullable Plan push(Plan plan, Expr key, Condition condition) {
@@ -56,6 +65,14 @@ public final class KeyFilter {
               it -> new Plan.Window(it, window.partition(), window.order(), window.calls()));
       case Plan.Reorderable joins ->
           wrap(push(joins.input(), key, condition), Plan.Reorderable::new);
+      case Plan.SetOperation union
+          when union.all() && union.operator() == Plan.SetOperator.UNION -> {
+        Plan left = push(union.left(), key, condition);
+        Plan right = push(union.right(), key, condition);
+        yield left == null || right == null
+            ? null
+            : new Plan.SetOperation(union.operator(), true, left, right);
+      }
       case Plan.Join join -> push(join, index, key, condition);
       default -> null;
     };

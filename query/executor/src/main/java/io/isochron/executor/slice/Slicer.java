@@ -1,6 +1,7 @@
 package io.isochron.executor.slice;
 
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.aggregate.Accumulators;
 import io.isochron.executor.function.Casts;
 import io.isochron.executor.operator.JoinCondition;
 import io.isochron.executor.order.Statistics;
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
 
 /** Finds the cheapest {@link Cut} of a plan that {@link Portability#allowsSlices}. */
 public final class Slicer {
+  /** Engine nodes make up to about this many times {@link #fewRows} groups. */
+  private static final int NODE_GROUPS = 8;
+
   private final Statistics statistics;
   private final int fewRows;
   private final int gateways;
@@ -52,12 +56,22 @@ public final class Slicer {
       case Plan.Filter it -> anyhow(it.input()).map(cut -> under(plan, cut));
       case Plan.Project it -> anyhow(it.input()).map(cut -> under(plan, cut));
       case Plan.Reorderable it -> anyhow(it.input()).map(cut -> under(plan, cut));
-      case Plan.Aggregate it -> byAnyOf(it.input(), it.keys()).map(cut -> under(plan, cut));
+      case Plan.Aggregate it when !isGroupedOnNodes(it) ->
+          byAnyOf(it.input(), it.keys()).map(cut -> under(plan, cut));
       case Plan.Window it -> byAnyOf(it.input(), it.partition()).map(cut -> under(plan, cut));
       case Plan.SetOperation it -> byAnyOf(plan, ExprTrees.columns(it.types()));
       case Plan.Join it -> anyhow(it);
       default -> Optional.empty();
     };
+  }
+
+  /** The engine nodes share such a grouping already, and slices would only repeat its scan. */
+  private boolean isGroupedOnNodes(Plan.Aggregate group) {
+    Pipeline table = Pipeline.of(group.input());
+    return table != null
+        && group.calls().stream().allMatch(Accumulators::isMergeable)
+        && (group.keys().isEmpty()
+            || statistics.distinctValues(table, group.keys()) < NODE_GROUPS * fewRows);
   }
 
   private Optional<Cut> anyhow(Plan.Join join) {
@@ -203,7 +217,7 @@ public final class Slicer {
   private boolean isVaried(Pipeline table, Expr key) {
     return rows(table) >= fewRows
         && isVaried.computeIfAbsent(
-            Map.entry(table, key), _ -> statistics.distinctValues(table, key) >= fewRows);
+            Map.entry(table, key), _ -> statistics.distinctValues(table, List.of(key)) >= fewRows);
   }
 
   private Optional<Cut> cheapest(Stream<Optional<Cut>> ways) {

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -165,8 +166,9 @@ final class Grouping {
         Stream.of(keys.values(), calls.values(), flags.values())
             .flatMap(Collection::stream)
             .toList();
+    Function<Map<Expr, Expr.Input>, Node> groups = grouper(input);
     return sets.stream()
-        .map(set -> groupsOf(Stream.concat(set.stream(), dependents.stream()).toList(), input))
+        .map(set -> groupsOf(Stream.concat(set.stream(), dependents.stream()).toList(), groups))
         .reduce(
             (left, right) ->
                 new Relation(
@@ -177,6 +179,19 @@ final class Grouping {
         .node();
   }
 
+  /** Makes the groups of one set: from those of the set that has every key, if it can. */
+  private Function<Map<Expr, Expr.Input>, Node> grouper(Node input) {
+    List<Expr> all = sets.stream().flatMap(List::stream).distinct().toList();
+    if (keys.isEmpty()
+        || calls.isEmpty()
+        || sets.stream().noneMatch(set -> set.containsAll(all))
+        || !calls.keySet().stream().allMatch(Subtotals::suits)) {
+      return by -> group(input, by);
+    }
+    Subtotals subtotals = new Subtotals(workspace, input, keys, calls);
+    return by -> subtotals.by(by.values());
+  }
+
   private Node group(Node input, Map<Expr, Expr.Input> by) {
     return by.isEmpty() && calls.isEmpty()
         ? Node.ONE_ROW
@@ -184,7 +199,7 @@ final class Grouping {
   }
 
   /** One set's rows, with NULL for the keys that it lacks. */
-  private Relation groupsOf(List<Expr> set, Node input) {
+  private Relation groupsOf(List<Expr> set, Function<Map<Expr, Expr.Input>, Node> groups) {
     Map<Expr, Expr.Input> own = new LinkedHashMap<>(keys);
     own.keySet().retainAll(set);
     List<Expr> values = new ArrayList<>();
@@ -199,7 +214,7 @@ final class Grouping {
               .reduce(0, (high, low) -> 2 * high + low);
       values.add(Expr.Literal.of(DataType.INTEGER, bits));
     }
-    return new Relation(group(input, own), List.of(), values);
+    return new Relation(groups.apply(own), List.of(), values);
   }
 
   private static IsochronException ungrouped(String column) {

@@ -87,6 +87,7 @@ final class QueryText {
 
   private final Tokens tokens;
   private final KeywordCalls calls;
+  private final RowAssignment assignment;
   private final StringBuilder text = new StringBuilder();
   private final List<Token> lines = new ArrayList<>();
   private final List<Syntax.Slot> slots = new ArrayList<>();
@@ -100,6 +101,7 @@ final class QueryText {
   QueryText(Tokens tokens) {
     this.tokens = tokens;
     calls = new KeywordCalls(tokens, this);
+    assignment = new RowAssignment(tokens, this);
     awaitsSet = tokens.at("update");
     levels.push(new Level(tokens.peek().is("(") ? "" : tokens.peek().text()));
     if (tokens.at("update") || tokens.at("delete")) {
@@ -148,6 +150,16 @@ final class QueryText {
     Token token = tokens.peek();
     boolean awaitsCount = last.equals("limit") || last.equals("offset") || awaitsFetchCount();
     if (awaitsCount && !token.is("all") && !token.isAny(AFTER_COUNT) && count()) {
+      return;
+    }
+    if (token.is("(")
+        && levels.size() == 1
+        && level().opener.equals("update")
+        && (last.equals("set") || !awaitsSet && last.equals(","))) {
+      assignment.begin();
+      return;
+    }
+    if (level().opener.equals(RowAssignment.OPENER) && assignment.continues()) {
       return;
     }
     String refused =

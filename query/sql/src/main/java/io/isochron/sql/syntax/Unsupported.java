@@ -28,7 +28,7 @@ final class Unsupported {
     return switch (word) {
       case "overlaps", "variadic" -> upper(word);
       case "current_time" -> "type time with time zone";
-      case "(" -> when(last.equals("set"), "SET with a list of columns");
+
       case "from" -> when(last.equals("select"), "an empty select list");
       case "using" -> when(Lexer.isOperator(next), "ORDER BY with USING");
       case "any", "some", "all" ->

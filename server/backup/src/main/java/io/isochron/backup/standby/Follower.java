@@ -11,6 +11,7 @@ import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.stream.StreamMethods.Page;
+import io.isochron.catalog.stream.StreamRecord;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.client.OperatorMethods;
 import io.isochron.config.Secrets;
@@ -144,6 +145,7 @@ public final class Follower {
     private Deadline troubleDue = scheduler.deadline(GRACE);
     private Deadline reportDue = scheduler.deadline(Duration.ZERO);
     private Deadline checkpointDue = scheduler.deadline(Duration.ZERO);
+    private Deadline progressDue = scheduler.deadline(Duration.ZERO);
     private CompletableFuture<?> report = CompletableFuture.completedFuture(Done.DONE);
     private Instant checkpointed = Instant.EPOCH;
     private long reportedDelta = -1;
@@ -186,7 +188,13 @@ public final class Follower {
             "the primary is at version %d; upgrade this standby, and it goes on"
                 .formatted(page.version()));
       }
-      var _ = reader.read(page, upstream.position(), replayer, ROWS_PATIENCE);
+      progressDue = scheduler.deadline(BETWEEN_REPORTS);
+      var _ =
+          reader.read(
+              page,
+              upstream.position(),
+              replayer.andThen(it -> showProgress(page, it)),
+              ROWS_PATIENCE);
       if (head.stampedAt().isAfter(checkpointed) && checkpointDue.hasPassed()) {
         replayer.accept(page.checkpoint());
         checkpointed = head.stampedAt();
@@ -199,6 +207,16 @@ public final class Follower {
         }
       }
       scheduler.sleep(nextPage.remaining());
+    }
+
+    /** A page may take minutes, and meanwhile both sites should show how far it has got. */
+    private void showProgress(Page page, StreamRecord saved) {
+      Site.Upstream now = catalog.state().site().upstream();
+      if (saved instanceof StreamRecord.End && progressDue.hasPassed() && now != null) {
+        replayer.accept(page.checkpoint());
+        reportIfDue(now.position().delta());
+        progressDue = scheduler.deadline(BETWEEN_REPORTS);
+      }
     }
 
     /** A member that cannot pass a report on is cut off from its leader, and so has no news. */

@@ -2,6 +2,7 @@ package io.isochron.backup.standby;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.config.ClusterKeys;
 import io.isochron.config.ConfigFile;
 import io.isochron.config.Secrets;
@@ -37,7 +38,8 @@ record PrimaryLink(List<String> members, ClusterKeys keys, String consumer) {
     return new PrimaryLink(
         primary.read().catalogAddresses(),
         ClusterKeys.of(primary),
-        "standby_" + HexFormat.of().formatHex(derive(standby.secrets(), "consumer", 4)));
+        NamedConsumer.STANDBY_PREFIX
+            + HexFormat.of().formatHex(derive(standby.secrets(), "consumer", 4)));
   }
 
   PrimaryLink withMembers(List<String> now) {

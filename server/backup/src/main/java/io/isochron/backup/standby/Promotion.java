@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes a standby take writes: first a plan that says what could be lost, and then the deed. */
+/**
+ * Makes a standby take writes: first a plan that says what could be lost, and then the promotion.
+ */
 public final class Promotion {
   private static final Logger LOG = LoggerFactory.getLogger(Promotion.class);
 

@@ -120,9 +120,19 @@ public final class Standby {
     return Outcome.FOLLOWS;
   }
 
+  /** Whether a standby of this primary has to start again, and would lose no change by that. */
+  public boolean isTooFarBehind(Site.Upstream upstream) {
+    return upstream.needsSnapshot() && !hasDiverged(upstream.position());
+  }
+
+  private boolean hasDiverged(StreamPosition position) {
+    return isGone(
+        () -> primary.ask(StreamMethods.NEXT, new StreamMethods.Next(position, 1, false)));
+  }
+
   private Outcome relink(Operator cluster, Site.Upstream upstream) {
     StreamPosition position = upstream.position();
-    if (isGone(() -> primary.ask(StreamMethods.NEXT, new StreamMethods.Next(position, 1, false)))) {
+    if (hasDiverged(position)) {
       return Outcome.DIVERGED;
     } else if (upstream.needsSnapshot() || isGone(() -> holdHistoryFrom(position.delta()))) {
       return Outcome.TOO_FAR_BEHIND;

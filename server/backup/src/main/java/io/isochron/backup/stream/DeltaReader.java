@@ -19,9 +19,14 @@ import io.isochron.nodeapi.Refusals;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -35,6 +40,11 @@ public final class DeltaReader {
 
   /** The rows of a batch of several deltas are held whole, here and wherever it is applied. */
   private static final long BATCH_BYTES = 32 << 20;
+
+  /** Small batches are fetched while earlier ones are saved, or each would cost a round trip. */
+  private static final int BATCHES_AHEAD = 8;
+
+  private static final long ROWS_AHEAD = 20_000;
 
   private static final long LEAST_WINDOW = 3 << 20;
   private static final long MOST_WINDOW = 48 << 20;
@@ -153,7 +163,8 @@ public final class DeltaReader {
 
   /**
    * Gives a sink the batches of a page, one record at a time, and returns the place after them. It
-   * stops before a batch that proves too large, which the next page will have in parts.
+   * stops before a batch that proves too large, which the next page will have in parts. If a table
+   * is purged meanwhile it may stop within a batch, which the next page will begin again.
    *
    * @param patience how long to go on asking for rows that no node gives
    */
@@ -177,19 +188,33 @@ public final class DeltaReader {
   private StreamPosition read(
       Page page, StreamPosition from, Consumer<StreamRecord> sink, RowFetcher fetcher) {
     StreamPosition at = from;
+    Iterator<Planned> unasked = page.batches().iterator();
+    Deque<CompletableFuture<Optional<List<StreamRecord.Rows>>>> ahead = new ArrayDeque<>();
     for (Planned batch : page.batches()) {
+      while (ahead.size() < BATCHES_AHEAD && unasked.hasNext()) {
+        ahead.add(fetchIfSmall(fetcher, unasked.next()));
+      }
       int commits = batch.begin().commits().size();
-      if (commits == 1) {
-        sink.accept(batch.begin());
-        fetcher.fetch(batch.shards(), sink::accept);
-      } else {
-        List<StreamRecord.Rows> rows = gather(fetcher, batch);
-        if (rows == null) {
-          mostDeltas = Math.ceilDiv(commits, 4);
-          return at;
+      try {
+        List<StreamRecord.Rows> rows = Futures.join(ahead.remove()).orElse(null);
+        if (rows == null && commits > 1) {
+          rows = gather(fetcher, batch, BATCH_BYTES);
+          if (rows == null) {
+            mostDeltas = Math.ceilDiv(commits, 4);
+            return at;
+          }
         }
         sink.accept(batch.begin());
-        rows.forEach(sink);
+        if (rows == null) {
+          fetcher.fetch(batch.shards(), sink::accept);
+        } else {
+          rows.forEach(sink);
+        }
+      } catch (IsochronException e) {
+        if (e.state() == SqlState.UNDEFINED_TABLE && fetcher.metPurge()) {
+          return at;
+        }
+        throw e;
       }
       sink.accept(new StreamRecord.End());
       at = batch.begin().to();
@@ -198,15 +223,29 @@ public final class DeltaReader {
     return at;
   }
 
+  /** Gives nothing for a batch whose rows are too many to be held until its turn. */
+  private CompletableFuture<Optional<List<StreamRecord.Rows>>> fetchIfSmall(
+      RowFetcher fetcher, Planned batch) {
+    long rows =
+        batch.begin().commits().stream()
+            .mapToLong(it -> it.delta() == null ? 0 : it.delta().rowCount())
+            .sum();
+    return rows == 0 || rows > ROWS_AHEAD
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : scheduler.spawn(
+            () -> Optional.ofNullable(gather(fetcher, batch, BATCH_BYTES / BATCHES_AHEAD)));
+  }
+
   /** All the rows of a batch, or null if they are too many. */
-  private static @Nullable List<StreamRecord.Rows> gather(RowFetcher fetcher, Planned batch) {
+  private static @Nullable List<StreamRecord.Rows> gather(
+      RowFetcher fetcher, Planned batch, long mostBytes) {
     List<StreamRecord.Rows> all = new ArrayList<>();
     AtomicLong bytes = new AtomicLong();
     try {
       fetcher.fetch(
           batch.shards(),
           rows -> {
-            if (bytes.addAndGet(rows.packed().length) > BATCH_BYTES) {
+            if (bytes.addAndGet(rows.packed().length) > mostBytes) {
               throw SqlState.LIMIT_EXCEEDED.error("these deltas have too many rows for one batch");
             }
             all.add(rows);

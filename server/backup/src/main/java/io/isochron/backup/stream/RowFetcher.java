@@ -74,6 +74,7 @@ final class RowFetcher {
   private final Turns room;
   private final ReentrantLock delivering = new ReentrantLock();
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
+  private volatile boolean metPurge;
 
   /** It has about {@code windowBytes} on their way at once. */
   RowFetcher(
@@ -92,6 +93,11 @@ final class RowFetcher {
   /** Whether any request has gone unanswered. */
   boolean metSilence() {
     return !silent.isEmpty();
+  }
+
+  /** Whether a table was purged after its batch had been planned. */
+  boolean metPurge() {
+    return metPurge;
   }
 
   /** Calls the sink from one thread at a time, and with each shard's rows in order. */
@@ -212,6 +218,9 @@ final class RowFetcher {
         try {
           return call(node, StreamMethods.ROWS, span, SCAN_ANSWER);
         } catch (IsochronException e) {
+          if (e.state() == SqlState.UNDEFINED_TABLE) {
+            metPurge = true;
+          }
           if (!Refusals.isRefusal(e) || deadline.hasPassed()) {
             throw e.state().error(node.name() + ": " + e.getMessage(), e);
           }

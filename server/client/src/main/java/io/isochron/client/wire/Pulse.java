@@ -11,17 +11,13 @@ import java.util.concurrent.locks.LockSupport;
  * Cuts a job's connections to one gateway once that has stalled or vanished. A wait may rightly be
  * long, as when a write is pushed back, so the gateway must also ignore a new connection.
  *
- * <p>A job that has somewhere else to go waits only for half as long as it has run, since starting
- * over then costs little more than waiting on would. Where answers are slow anyway, it waits
- * longer.
+ * <p>A job that has somewhere else to go waits about a second. A needless cut costs it only the
+ * parts that were on their way, and a late one costs it the whole write.
  */
 final class Pulse {
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
-  /** After this long, the catalog gives a gateway up, and its writes too. */
-  private static final Duration GIVEN_UP = Duration.ofSeconds(5);
-
-  /** Leaves time to move a write to another gateway before that. */
+  /** Leaves time to move a write before the catalog gives its gateway up, after 5 s. */
   private static final Duration LONGEST_WAIT = Duration.ofMillis(2500);
 
   private static final Duration LEAST_SILENCE = Duration.ofMillis(600);
@@ -29,6 +25,12 @@ final class Pulse {
 
   /** A gateway that is short of cores may take this many times its slowest answer so far. */
   private static final int SLOWDOWN = 12;
+
+  /** The most by which that allowance exceeds the slowest answer. */
+  private static final Duration MOST_SLACK = Duration.ofSeconds(1);
+
+  /** A cut during COMMIT can lose the write, so a long job waits for this part of its time. */
+  private static final int PART_OF_RUN = 10;
 
   /** How many times it looks at the connections in the time that it would wait for an answer. */
   private static final int LOOKS = 5;
@@ -98,13 +100,16 @@ final class Pulse {
   }
 
   private Duration patience() {
-    long wanted =
-        Math.max(
-            Math.min((System.nanoTime() - began) / 2, LONGEST_WAIT.toNanos()),
-            SLOWDOWN * probes.slowestNanos());
     return alternatives.isEmpty()
         ? SILENCE
-        : Duration.ofNanos(Math.clamp(wanted, LEAST_SILENCE.toNanos(), GIVEN_UP.toNanos()));
+        : patience(System.nanoTime() - began, probes.slowestNanos());
+  }
+
+  /** How long a job that has other gateways waits for an answer. */
+  static Duration patience(long ranNanos, long slowestNanos) {
+    long ifStarved = Math.min(SLOWDOWN * slowestNanos, slowestNanos + MOST_SLACK.toNanos());
+    long wanted = Math.max(ranNanos / PART_OF_RUN, ifStarved);
+    return Duration.ofNanos(Math.clamp(wanted, LEAST_SILENCE.toNanos(), LONGEST_WAIT.toNanos()));
   }
 
   /** If the others are as slow, the fault is this machine's or the network's. */
@@ -112,8 +117,7 @@ final class Pulse {
     Duration usual = LAST_CALL.plusNanos(probes.slowestNanos());
     return alternatives.stream().anyMatch(other -> probes.ask(other, usual) == Answer.GIVEN)
         && probes.ask(gateway, LAST_CALL) == Answer.NONE
-        && System.nanoTime() - since
-            >= Math.min(GIVEN_UP.toNanos(), SLOWDOWN * probes.slowestNanos());
+        && System.nanoTime() - since >= patience().toNanos();
   }
 
   private long steps() {

@@ -62,24 +62,14 @@ public final class FolderStore implements ColdStore {
   @Override
   public byte[] read(String name, int offset, int length) {
     byte[] bytes = new byte[length];
-    run(
-        disk -> {
-          try (Disk.Input in = disk.open(name)) {
-            in.read(offset, bytes, 0, length);
-          }
-        });
+    withFile(name, in -> in.read(offset, bytes, 0, length));
     return bytes;
   }
 
   @Override
   public long size(String name) {
     long[] size = {0};
-    run(
-        disk -> {
-          try (Disk.Input in = disk.open(name)) {
-            size[0] = in.size();
-          }
-        });
+    withFile(name, in -> size[0] = in.size());
     return size[0];
   }
 
@@ -105,9 +95,20 @@ public final class FolderStore implements ColdStore {
     run(disk -> disk.delete(name));
   }
 
+  /** Runs an action that needs no stored file, so that whatever it misses is the folder itself. */
   private void run(Consumer<Disk> action) {
     try {
       action.accept(folder.get());
+    } catch (UncheckedIOException e) {
+      throw unreachable(e);
+    } catch (IsochronException e) {
+      throw e.state() == SqlState.DAMAGED ? unreachable(e) : e;
+    }
+  }
+
+  private void withFile(String name, Consumer<Disk.Input> action) {
+    try (Disk.Input in = folder.get().open(name)) {
+      action.accept(in);
     } catch (UncheckedIOException e) {
       throw unreachable(e);
     } catch (IsochronException e) {

@@ -7,6 +7,7 @@ import com.github.davidmoten.aws.lw.client.HttpMethod;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import io.isochron.cold.ClusterStore;
 import io.isochron.cold.ColdName;
+import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.testkit.tools.S3Server;
@@ -38,6 +39,18 @@ class ColdStoreTest {
     Files.move(cold, folder.resolve("away"));
     assertUnreachable(store);
     assertThat(cold).doesNotExist();
+  }
+
+  @Test
+  void aFolderThatGoesAwayDuringACallIsNotDamaged() throws IOException {
+    Path cold = Files.createDirectory(folder.resolve("cold"));
+    LocalDisk found = new LocalDisk(cold, new UUID(1, 2));
+    ColdStore store = new ClusterStore(new FolderStore(() -> found), new UUID(1, 2));
+    store.put("kept", BYTES, 8);
+    Files.move(cold, folder.resolve("away"));
+    assertFails(SqlState.IO_ERROR, () -> store.put("next", BYTES, 8));
+    assertFails(SqlState.IO_ERROR, () -> store.list(""));
+    assertFails(SqlState.IO_ERROR, () -> store.read("kept", 0, 1));
   }
 
   @Test

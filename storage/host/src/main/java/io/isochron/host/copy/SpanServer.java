@@ -85,7 +85,9 @@ public final class SpanServer {
     if (table == null) {
       throw SqlState.UNDEFINED_TABLE.error("a table was purged while its changes were being read");
     }
-    table.requireEveryDeltaFrom(span.after());
+    if (span.after() < table.history().kept()) {
+      table.requireEveryDeltaFrom(span.after());
+    }
     Schema schema = table.schemaAt(span.through());
     Scan scan =
         Scan.history(

@@ -43,8 +43,13 @@ public final class PostgresServer extends RealServer {
 
   /** Starts conda-forge's release on any free port, for what the machine's own may be too old. */
   public static PostgresServer recent() throws IOException {
+    return recent(0, UNSYNCED);
+  }
+
+  /** The same release, with a port and settings as the constructor takes them. */
+  public static PostgresServer recent(int port, List<String> settings) throws IOException {
     return new PostgresServer(
-        requireNonNull(Tools.install("initdb", "postgresql").getParent()), 0, UNSYNCED);
+        requireNonNull(Tools.install("initdb", "postgresql").getParent()), port, settings);
   }
 
   private PostgresServer(Path programs, int port, List<String> settings) throws IOException {

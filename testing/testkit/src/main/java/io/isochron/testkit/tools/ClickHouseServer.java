@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -117,24 +118,33 @@ public final class ClickHouseServer extends RealServer {
 
   /** Runs a statement as its own users would, and returns its rows with tabs between fields. */
   public List<String> run(String sql) {
+    return new String(send("", sql.getBytes(UTF_8)), UTF_8).lines().toList();
+  }
+
+  /** Runs a short statement that takes or gives any bytes. */
+  public byte[] post(String sql, byte[] data) {
+    return send("&query=" + URLEncoder.encode(sql, UTF_8).replace("+", "%20"), data);
+  }
+
+  private byte[] send(String parameters, byte[] body) {
     try {
       HttpURLConnection request =
           (HttpURLConnection)
-              URI.create("http://127.0.0.1:" + port + "/?wait_end_of_query=1")
+              URI.create("http://127.0.0.1:" + port + "/?wait_end_of_query=1" + parameters)
                   .toURL()
                   .openConnection(Proxy.NO_PROXY);
       request.setRequestProperty(
           "Authorization",
           "Basic " + Base64.getEncoder().encodeToString(("isochron:" + password).getBytes(UTF_8)));
       request.setDoOutput(true);
-      request.getOutputStream().write(sql.getBytes(UTF_8));
+      request.getOutputStream().write(body);
       boolean failed = request.getResponseCode() != HttpURLConnection.HTTP_OK;
       try (InputStream reply = failed ? request.getErrorStream() : request.getInputStream()) {
-        String text = new String(reply.readAllBytes(), UTF_8);
+        byte[] answer = reply.readAllBytes();
         if (failed) {
-          throw new IOException(text);
+          throw new IOException(new String(answer, UTF_8));
         }
-        return text.lines().toList();
+        return answer;
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -17,9 +17,8 @@ public final class TarantoolServer extends RealServer {
     Files.writeString(
         folder.resolve("client.lua"),
         """
-      local server = require('net.box').connect('admin:%s@127.0.0.1:%s')
-      local answer = server:eval(io.open(arg[1]):read('*a'))
-      for _, line in ipairs(type(answer) == 'table' and answer or {answer}) do print(line) end
+      server = require('net.box').connect('admin:%s@127.0.0.1:%s')
+      assert(loadfile(arg[1]))()
       os.exit(0)
       """
             .formatted(password, this.port));
@@ -71,6 +70,18 @@ public final class TarantoolServer extends RealServer {
 
   /** Runs Lua as its administrator, through its own client. Returns the value, or its elements. */
   public List<String> run(String lua) {
+    return runInClient(
+        """
+        local answer = server:eval([=====[%s]=====])
+        for _, line in ipairs(type(answer) == 'table' and answer or {answer}) do print(line) end
+        """
+            .formatted(lua));
+  }
+
+  /**
+   * Runs Lua in its own client, where {@code server} is that connection. Returns what it prints.
+   */
+  public List<String> runInClient(String lua) {
     try {
       Path script = Files.writeString(Files.createTempFile(folder, "run", ".lua"), lua);
       return Tools.run(folder, command("client.lua", script.toString())).lines().toList();

@@ -173,12 +173,27 @@ public final class LocalCluster {
     if (isBeingRestored()) {
       if (!wasFormedByRestore()) {
         throw SqlState.BAD_CONFIGURATION.error(
-            "the restore into " + folder + " did not finish; run it again, or delete the folder");
+            standbyWatcher()
+                .primary()
+                .map(
+                    it ->
+                        "the standby in %s was starting from a snapshot; run `isochron standby --from %s --dir %1$s`"
+                            .formatted(folder, it))
+                .orElse(
+                    "the restore into "
+                        + folder
+                        + " did not finish; run it again, or delete the folder"));
       }
       markRestored();
     }
     new Formation(file).end();
-    return serve();
+    long serving = serve();
+    standbyWatcher().start();
+    return serving;
+  }
+
+  public StandbyWatcher standbyWatcher() {
+    return new StandbyWatcher(folder);
   }
 
   private long serve() {
@@ -263,7 +278,7 @@ public final class LocalCluster {
     TextFiles.write(restoring(), "A restore into this cluster has yet to finish.\n");
     TextFiles.write(unformed(), "This cluster has yet to be bootstrapped.\n");
     down();
-    config().names().forEach(node -> TextFiles.deleteTree(dataFolder(node)));
+    config().names().forEach(node -> TextFiles.deleteContents(dataFolder(node)));
   }
 
   private void requireRestorable() {
@@ -458,12 +473,14 @@ public final class LocalCluster {
 
   /** Stops every node. The data stays. */
   public void down() {
+    standbyWatcher().stop(); // First, since it may be starting nodes.
     // By folder, so that a mistake in cluster.yaml cannot keep nodes alive.
     try (Stream<Path> entries = Files.list(folder)) {
       List<NodeProcess> nodes =
           entries
               .filter(Files::isDirectory)
               .map(entry -> process(entry.getFileName().toString()))
+              .filter(it -> !it.name().equals(StandbyWatcher.NAME))
               .toList();
       nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
       long graceEnds = System.nanoTime() + STOP_GRACE.toNanos();

@@ -78,14 +78,20 @@ record NodeProcess(Path cluster, String name) {
 
   /** Starts a process that outlives this one, and holds none of its streams. */
   void start(Sizing size) {
+    String config = ConfigFile.in(cluster).path().toString();
+    start(
+        size.jvmOptions(),
+        List.of("node", "--name", name, "--config", config, "--data", data().toString()));
+  }
+
+  /** The same for any command. */
+  void start(List<String> jvmOptions, List<String> arguments) {
     List<String> command = new ArrayList<>(List.of("bash", "-c", DETACH, "isochron"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(mark());
-    command.addAll(size.jvmOptions());
-    command.addAll(
-        List.of("-cp", absoluteClassPath(), Main.class.getName(), "node", "--name", name));
-    command.addAll(
-        List.of("--config", ConfigFile.in(cluster).path().toString(), "--data", data().toString()));
+    command.addAll(jvmOptions);
+    command.addAll(List.of("-cp", absoluteClassPath(), Main.class.getName()));
+    command.addAll(arguments);
     try {
       OwnerOnly.restrict(OwnerOnly.createFolder(folder()));
       OwnerOnly.openToWrite(log()).close();
@@ -118,6 +124,13 @@ record NodeProcess(Path cluster, String name) {
   /** Whether this is the node of this folder, and not its twin in a copy of the cluster. */
   boolean is(OperatorMethods.Occupant occupant) {
     return occupant.uses(data()) || process().filter(it -> it.pid() == occupant.pid()).isPresent();
+  }
+
+  boolean runsAnotherBuild() {
+    return process()
+        .flatMap(it -> it.info().arguments())
+        .filter(it -> !List.of(it).contains(absoluteClassPath()))
+        .isPresent();
   }
 
   private static String absoluteClassPath() {

@@ -112,8 +112,8 @@ public final class ShipmentsTable implements AutoCloseable {
       }
     }
     return new Progress(
-        ENGINES.stream()
-            .collect(Collectors.toMap(e -> e, e -> List.of(requireNonNull(states.get(e))))));
+        states.entrySet().stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, it -> List.of(it.getValue()))));
   }
 
   public void awaitApplied(long delta) throws SQLException {

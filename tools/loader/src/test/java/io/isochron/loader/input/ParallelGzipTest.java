@@ -114,4 +114,17 @@ class ParallelGzipTest {
     assertThatThrownBy(() -> read(joined(stored, new byte[] {1, 2, 3})))
         .hasMessageContaining("last 3 bytes");
   }
+
+  @Test
+  void zerosAfterTheLastMemberAreTakenAsPadding() throws IOException {
+    byte[] rows = rows(new SplittableRandom(1));
+    for (byte[] content : new byte[][] {rows, {'x'}}) {
+      for (int zeros : new int[] {1, 511, 3 * PART_BYTES}) {
+        byte[] padded = joined(gzip(content), new byte[zeros]);
+        assertThat(Arrays.mismatch(read(padded).content, content)).isNegative();
+        assertThatThrownBy(() -> read(joined(padded, gzip(new byte[] {'y'}))))
+            .hasMessageContaining("not gzip data");
+      }
+    }
+  }
 }

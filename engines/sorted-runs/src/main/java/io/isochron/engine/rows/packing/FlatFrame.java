@@ -123,12 +123,23 @@ public record FlatFrame(byte[] bytes, int at) {
     return field(at + FROM, row, 0);
   }
 
-  /** Where a row's body begins if it has this key, or else -1. Overwrites the buffer. */
-  public int bodyIfKey(byte[] row, byte[] key, ByteSink buffer) {
+  /** Overwrites a buffer with a row's key, and returns where the row's body begins. */
+  public int unpackKey(byte[] row, ByteSink buffer) {
     buffer.truncate(0);
-    int body = writeValue(at + KEY, row, 0, number(at + HEAD_BYTES), buffer);
-    int begin = Varints.skip(buffer.array(), 0);
-    return Arrays.equals(buffer.array(), begin, buffer.size(), key, 0, key.length) ? body : -1;
+    return writeValue(at + KEY, row, 0, number(at + HEAD_BYTES), buffer);
+  }
+
+  /** Whether that buffer holds this key. */
+  public static boolean isKey(ByteSink buffer, byte[] key) {
+    return Arrays.equals(buffer.array(), keyStart(buffer), buffer.size(), key, 0, key.length);
+  }
+
+  public static byte[] key(ByteSink buffer) {
+    return Arrays.copyOfRange(buffer.array(), keyStart(buffer), buffer.size());
+  }
+
+  private static int keyStart(ByteSink buffer) {
+    return Varints.skip(buffer.array(), 0);
   }
 
   /** As {@link Frame#values}. Overwrites the buffer. */

@@ -134,10 +134,11 @@ class RowPackingTest {
   private static void checkFlat(FlatFrame flat, Frame frame, byte[] exact, byte[] key) {
     byte[] row = Arrays.copyOf(exact, exact.length + Frame.SLACK);
     ByteSink buffer = new ByteSink(0);
-    int body = flat.bodyIfKey(row, key, buffer);
+    int body = flat.unpackKey(row, buffer);
     boolean same =
         body > 0
-            && flat.bodyIfKey(row, Arrays.copyOf(key, key.length + 1), buffer) < 0
+            && FlatFrame.isKey(buffer, key)
+            && !FlatFrame.isKey(buffer, Arrays.copyOf(key, key.length + 1))
             && flat.rowBytes(row) == exact.length
             && flat.sysFrom(row) == frame.sysFrom(row, 0)
             && flat.isDeletion(row) == frame.isDeletion(row, 0)

@@ -7,22 +7,22 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** What an event says was done, and to what. */
-public record Deed(String kind, String object, String detail) {
+public record AuditEvent(String kind, String object, String detail) {
   /** Events are kept for ever, and the latest of them in the heap. */
   private static final int MOST_DETAIL_BYTES = 4000;
 
   /** Cuts a long detail short, and ends it with a hash of the whole. */
-  public static Deed of(String kind, String object, String detail) {
+  public static AuditEvent of(String kind, String object, String detail) {
     byte[] bytes = detail.getBytes(UTF_8);
     if (bytes.length <= MOST_DETAIL_BYTES) {
-      return new Deed(kind, object, detail);
+      return new AuditEvent(kind, object, detail);
     }
     int end = MOST_DETAIL_BYTES;
     while ((bytes[end] & 0xc0) == 0x80) {
       end--; // Inside a character.
     }
     String start = new String(bytes, 0, end, UTF_8);
-    return new Deed(
+    return new AuditEvent(
         kind, object, start + "... (" + bytes.length + " bytes, SHA-256 " + sha256(bytes) + ")");
   }
 

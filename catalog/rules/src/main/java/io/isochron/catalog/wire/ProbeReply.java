@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param readIndex that of the last state that changed what a read of a table gives
  * @param beacon where this run's {@link Beacon} is, if it has one
  */
-public record Standing(
+public record ProbeReply(
     String member,
     long term,
     boolean quiet,

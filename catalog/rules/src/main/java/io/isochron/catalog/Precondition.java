@@ -16,11 +16,11 @@ import java.util.TreeMap;
  * @param write the open write that commits with them, or 0
  * @param nextTable the id that their first new table gets
  */
-public record Premise(
+public record Precondition(
     long lastEvent, long lastDelta, Map<Integer, Long> unchangedSince, long write, int nextTable) {
   /** That of definitions which were rehearsed on a state. */
-  public static Premise of(CatalogState state, Map<Integer, Long> unchangedSince, long write) {
-    return new Premise(
+  public static Precondition of(CatalogState state, Map<Integer, Long> unchangedSince, long write) {
+    return new Precondition(
         state.audit().lastEvent(),
         state.lastDelta(),
         new TreeMap<>(unchangedSince),

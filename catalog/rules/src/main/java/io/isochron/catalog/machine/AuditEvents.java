@@ -6,9 +6,9 @@ import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.EngineList;
 import io.isochron.catalog.state.Age;
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Comment;
-import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
@@ -27,13 +27,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts into words what a command has done, for {@code sys.events}. No password is among them. */
-final class Deeds {
-  private Deeds() {}
+final class AuditEvents {
+  private AuditEvents() {}
 
   /** Of a user's command that has just run in a draft. The first is what the user asked for. */
-  static List<Deed> of(Command.As as, Draft draft) {
+  static List<AuditEvent> of(Command.As as, Draft draft) {
     CatalogState before = draft.before;
-    Stream<Deed> asked =
+    Stream<AuditEvent> asked =
         switch (as.command()) {
           case Command.CreateTable it -> one("create_table", it.name(), definition(it));
           case Command.DropTable it ->
@@ -47,7 +47,7 @@ final class Deeds {
               one("alter_table", table(before, it.table()), Constraints.words(it.change()));
           case Command.RenameTable it ->
               one("alter_table", it.name(), "rename from " + table(before, it.table()));
-          case Command.ChangeType it -> Stream.of(EnumTypes.deed(it));
+          case Command.ChangeType it -> Stream.of(EnumTypes.action(it));
           case Command.RebuildTable it ->
               one(
                   "alter_table",
@@ -62,7 +62,7 @@ final class Deeds {
                   it.name(),
                   it.restart() == null ? "" : "restart with " + it.restart());
           case Command.DropSequences it ->
-              it.names().stream().map(name -> Deed.of("drop_sequence", name, ""));
+              it.names().stream().map(name -> AuditEvent.of("drop_sequence", name, ""));
           case Command.SetEngines it ->
               one("set_engines", table(before, it.table()), EngineList.print(it.engines()));
           case Command.SetPolicies it -> {
@@ -94,7 +94,9 @@ final class Deeds {
           case Command.DropIndexes it ->
               it.names().stream()
                   .distinct()
-                  .map(name -> Deed.of("drop_index", name, "on " + before.indexed(name).name()));
+                  .map(
+                      name ->
+                          AuditEvent.of("drop_index", name, "on " + before.indexed(name).name()));
           case Command.DropViews _ -> Stream.empty();
           case Command.CreateSchema it -> one("create_schema", it.name(), "for " + it.owner());
           case Command.DropSchema it -> one("drop_schema", it.name(), "with the rights on it");
@@ -113,7 +115,7 @@ final class Deeds {
               it.names().stream()
                   .distinct()
                   .filter(before.access().users()::containsKey)
-                  .map(name -> Deed.of("drop_user", name, "with every right that they held"));
+                  .map(name -> AuditEvent.of("drop_user", name, "with every right that they held"));
           case Command.Grant it -> grants(it, before);
           case Command.SetOwner it ->
               one(
@@ -123,12 +125,12 @@ final class Deeds {
         };
     // Views also go with a table or a column, whose owner sees these events.
     Rights rights = before.rights(as.user());
-    Stream<Deed> droppedViews =
+    Stream<AuditEvent> droppedViews =
         before.views().values().stream()
             .filter(view -> !draft.views.containsKey(view.name()))
             .map(
                 view ->
-                    Deed.of(
+                    AuditEvent.of(
                         "drop_view",
                         view.name(),
                         rights.sees(Securable.view(view.id())) ? view.query() : ""));
@@ -136,18 +138,18 @@ final class Deeds {
   }
 
   /** Entries of earlier formats made no such event, and must not renumber the later ones. */
-  private static Stream<Deed> droppedWithColumn(Command.As as, Draft draft) {
+  private static Stream<AuditEvent> droppedWithColumn(Command.As as, Draft draft) {
     if (!(as.command() instanceof Command.ChangeColumns change) || draft.entryFormat < 3) {
       return Stream.empty();
     }
     Table table = draft.table(change.table());
     return requireNonNull(draft.before.tables().get(table.id())).indexes().stream()
         .filter(index -> !table.indexes().contains(index))
-        .map(index -> Deed.of("drop_index", index.name(), "on " + table.name()));
+        .map(index -> AuditEvent.of("drop_index", index.name(), "on " + table.name()));
   }
 
-  static Deed truncation(Table table) {
-    return Deed.of(
+  static AuditEvent truncation(Table table) {
+    return AuditEvent.of(
         "truncate_history",
         table.name(),
         "the oldest readable delta is "
@@ -155,22 +157,22 @@ final class Deeds {
             + (table.history().tagged().isEmpty() ? "" : ", but for tagged ones"));
   }
 
-  static Deed about(Node node, String kind) {
-    return Deed.of(
+  static AuditEvent about(Node node, String kind) {
+    return AuditEvent.of(
         kind, node.name(), node.role() + " at " + node.address() + ", on " + node.machine());
   }
 
   /** Says from where on the numbers of a restored cluster are its own. */
-  static Deed restore(UUID original, long delta, UUID restored) {
-    return Deed.of(
+  static AuditEvent restore(UUID original, long delta, UUID restored) {
+    return AuditEvent.of(
         "restore",
         "cluster " + original,
         "deltas after %d are this cluster's own; it was restored from a backup, as cluster %s"
             .formatted(delta, restored));
   }
 
-  private static Stream<Deed> one(String kind, String object, String detail) {
-    return Stream.of(Deed.of(kind, object, detail));
+  private static Stream<AuditEvent> one(String kind, String object, String detail) {
+    return Stream.of(AuditEvent.of(kind, object, detail));
   }
 
   private static String table(CatalogState state, int id) {
@@ -221,12 +223,14 @@ final class Deeds {
     return words.toString();
   }
 
-  private static Stream<Deed> grants(Command.Grant grant, CatalogState state) {
+  private static Stream<AuditEvent> grants(Command.Grant grant, CatalogState state) {
     String detail =
         grant.rights().stream().map(Right::name).collect(Collectors.joining(", "))
             + (grant.revoke() ? " from " : " to ")
             + String.join(", ", grant.users());
     return grant.things().stream()
-        .map(thing -> Deed.of(grant.revoke() ? "revoke" : "grant", state.nameOf(thing), detail));
+        .map(
+            thing ->
+                AuditEvent.of(grant.revoke() ? "revoke" : "grant", state.nameOf(thing), detail));
   }
 }
