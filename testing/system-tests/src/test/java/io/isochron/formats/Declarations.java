@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.core.bytes.Since;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -60,12 +61,14 @@ final class Declarations {
               .map(this::describe)
               .collect(joining(", ", name + " (", ")")));
     } else if (type.isEnum()) {
-      for (Object constant : type.getEnumConstants()) {
-        lines.add(name + " = " + ((Enum<?>) constant).name());
-      }
+      Stream.of(type.getFields())
+          .filter(it -> it.isEnumConstant() && since(it) <= format)
+          .forEach(it -> lines.add(name + " = " + it.getName()));
     } else {
       assertThat(type.isSealed()).as("%s, reached among %s", type, seen).isTrue();
-      cases(type).forEach(it -> lines.add(name + " | " + name(it)));
+      cases(type)
+          .filter(it -> since(it) <= format)
+          .forEach(it -> lines.add(name + " | " + name(it)));
     }
   }
 
@@ -80,8 +83,8 @@ final class Declarations {
     return component.getName() + ": " + name(component.getGenericType()) + (nullable ? "?" : "");
   }
 
-  private static int since(RecordComponent component) {
-    Since since = component.getAnnotation(Since.class);
+  private static int since(AnnotatedElement declared) {
+    Since since = declared.getAnnotation(Since.class);
     return since == null ? 1 : since.value();
   }
 }

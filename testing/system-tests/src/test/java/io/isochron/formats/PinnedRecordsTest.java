@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Records are encoded by their declarations, so those are held to listings in docs/formats. */
 class PinnedRecordsTest {
+  private static final String METHOD = "method ";
   private static final List<String> DERIVERS = List.of("Codec", "Method", "FileSet");
 
   private static Path listing(int format) {
@@ -37,13 +38,21 @@ class PinnedRecordsTest {
 
   @ParameterizedTest
   @MethodSource("earlierFormats")
-  void whatAnEarlierFormatStoredStillReadsTheSame(int format) throws Exception {
+  void whatAnEarlierFormatStoredOrSentStillReadsTheSame(int format) throws Exception {
     List<String> pinned = Files.readAllLines(listing(format));
     List<Class<?>> types = new ArrayList<>();
     for (String line : pinned) {
-      types.add(Class.forName(Declarations.PREFIX + line.substring(0, line.indexOf(' '))));
+      if (!line.startsWith(METHOD)) {
+        types.add(Class.forName(Declarations.PREFIX + line.substring(0, line.indexOf(' '))));
+      }
     }
-    assertThat(pinned).isSubsetOf(Declarations.of(types, format));
+    List<String> known = new ArrayList<>(Declarations.of(types, format));
+    Files.readAllLines(listing(Format.CURRENT)).stream()
+        .filter(line -> line.startsWith(METHOD))
+        .forEach(known::add);
+    assertThat(pinned.stream().filter(line -> !known.contains(line)))
+        .as("what format %d had, and has changed without @Since", format)
+        .isEmpty();
   }
 
   @Test
@@ -93,7 +102,7 @@ class PinnedRecordsTest {
                 .getTypeName()
                 .replace(Method.class.getName(), "")
                 .replace(Declarations.PREFIX, "");
-        lines.add("method " + ((Method<?, ?>) field.get(null)).name() + " " + types);
+        lines.add(METHOD + ((Method<?, ?>) field.get(null)).name() + " " + types);
       }
     }
   }

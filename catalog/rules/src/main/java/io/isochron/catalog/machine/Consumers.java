@@ -146,7 +146,7 @@ final class Consumers {
    * unreadable, and is given up later. A branch notes the whole truncation, for its commit.
    */
   static long deletable(Draft draft, Table table, long floor) {
-    return draft.isInBranch() || draft.site.upstream() != null
+    return draft.entryFormat < 4 || draft.isInBranch() || draft.site.upstream() != null
         ? floor
         : draft.consumers.values().stream()
             .filter(it -> it.keepsStored(table))

@@ -61,10 +61,11 @@ public record NamedConsumer(
 
   /** A table whose floor has passed it, if there is one. */
   public Optional<Table> passedBy(CatalogState state) {
+    boolean readsBelowFloor = isOfStandby() && state.formatVersion() >= 4;
     return state.tables().values().stream()
         .filter(
             table ->
-                needsBefore(state, table, isOfStandby() ? table.history().kept() : table.floor()))
+                needsBefore(state, table, readsBelowFloor ? table.history().kept() : table.floor()))
         .findFirst();
   }
 

@@ -5,6 +5,7 @@ import io.isochron.core.batch.Sharding;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.bytes.Hash;
+import io.isochron.core.bytes.Since;
 import io.isochron.engine.rows.packing.FlatFrame;
 import io.isochron.engine.rows.packing.PackedRows;
 import java.util.Arrays;
@@ -21,11 +22,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowsAt where the rows begin among the run's bytes
  * @param places for each frame, where its rows begin after that, above where it is in the next
+ * @param rowBytes where the rows end, or 0 if first columns have no slots
  * @param frames the {@link FlatFrame}s. In shared memory they also follow the buckets.
  */
 record HashIndex(
     long rowsAt,
-    int rowBytes,
+    @Since(4) int rowBytes,
     long bucketsAt,
     int buckets,
     long[] places,
@@ -211,7 +213,7 @@ record HashIndex(
     }
 
     /** Appends the buckets, and begins afresh. */
-    HashIndex finish(Blocks bytes) {
+    HashIndex finish(Blocks bytes, boolean hasFirstColumns) {
       int buckets = keys.size() / BUCKET_KEYS + 1;
       fillTable(buckets);
       int padding = (int) -bytes.size() & BUCKET_BYTES - 1;
@@ -220,7 +222,7 @@ record HashIndex(
       HashIndex index =
           new HashIndex(
               rowsAt,
-              rowBytes,
+              hasFirstColumns ? rowBytes : 0,
               bytes.size(),
               buckets,
               Arrays.copyOf(places.values(), places.size()),

@@ -1,5 +1,6 @@
 package io.isochron.engine.memory;
 
+import io.isochron.core.bytes.Format;
 import io.isochron.core.disk.BlockRef;
 import io.isochron.core.run.BufferPool;
 import io.isochron.engine.rows.BlockIndex;
@@ -102,7 +103,7 @@ final class ResidentRun extends Run implements HashedRun {
       index = Objects.requireNonNullElseGet(spares.take(), HashIndex.Builder::new);
       writer = new RunWriter(this, new Paging(PAGE_BYTES, 0, firstWidth));
       this.bytes = bytes;
-      hashedWidth = bytes.haveReaders() ? firstWidth : null;
+      hashedWidth = bytes.haveReaders() && Format.written() >= 4 ? firstWidth : null;
     }
 
     void add(PackedRows rows) {
@@ -117,7 +118,7 @@ final class ResidentRun extends Run implements HashedRun {
     }
 
     private void endIndex() {
-      HashIndex ended = index.finish(bytes);
+      HashIndex ended = index.finish(bytes, hashedWidth != null);
       indexes.add(ended);
       ranges.add(new BlockRef(ended.rowsAt(), 0));
     }

@@ -1,6 +1,7 @@
 package io.isochron.engine.memory;
 
 import io.isochron.core.bytes.Bytes;
+import io.isochron.core.bytes.Since;
 import io.isochron.engine.rows.BlockIndex;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +19,7 @@ record RunIndex(
     BlockIndex ranges,
     long[] prefixes,
     List<HashIndex> indexes,
-    boolean hasFirstColumns) {
+    @Since(4) boolean hasFirstColumns) {
   static RunIndex of(
       long minFrom, BlockIndex ranges, List<HashIndex> indexes, boolean hasFirstColumns) {
     long[] prefixes = new long[indexes.size()];
