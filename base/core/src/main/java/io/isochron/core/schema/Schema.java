@@ -1,5 +1,6 @@
 package io.isochron.core.schema;
 
+import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.Sharding;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.bytes.Since;
@@ -99,6 +100,11 @@ public record Schema(
         .withColumnReplaced(
             column,
             new Column(column.id(), column.name(), column.type(), column.notNull(), constant));
+  }
+
+  /** The column with this {@link ColumnIds#nth place} among the ids, which no cast changes. */
+  public Optional<Column> columnInPlace(int place) {
+    return columns.stream().filter(it -> ColumnIds.nth(it.id()) == place).findAny();
   }
 
   public boolean hasHiddenKey() {

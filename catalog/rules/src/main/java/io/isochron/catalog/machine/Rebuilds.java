@@ -1,8 +1,8 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
-import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Index;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
@@ -12,6 +12,7 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
@@ -41,7 +42,8 @@ final class Rebuilds {
                 history.hotFor(),
                 history.retainFor(),
                 User.ADMIN,
-                null));
+                null,
+                draft.entryFormat >= 4 && history.passesTags()));
     int highest = command.schema().columns().stream().mapToInt(Column::id).max().orElseThrow();
     int idsUsed = Math.max(old.idsUsed(), (highest - ColumnIds.FIRST_VALUE) / 2 + 1);
     Table.Columns columns = new Table.Columns(delta, command.schema(), List.of(), idsUsed);
@@ -58,9 +60,13 @@ final class Rebuilds {
     draft.put(draft.table(id).succeeding(predecessor).withIndexes(indexes).withColumns(columns));
     Ownership.put(draft, Securable.table(id), draft.access.on(Securable.table(old.id())));
     Dependents.move(draft, old.id(), id, renumbered);
+    IntPredicate lasts =
+        it ->
+            draft.entryFormat < 4
+                || draft.tables.containsKey(it) && LogicalTable.holdsAnyDelta(draft.table(it));
     for (View view : draft.views.values()) {
       if (view.allTables().anyMatch(read -> read == old.id())) {
-        draft.views = draft.views.plus(view.name(), view.following(old, id));
+        draft.views = draft.views.plus(view.name(), view.following(old, id, lasts));
       }
     }
   }
@@ -80,55 +86,5 @@ final class Rebuilds {
         .map(it -> "rewrite column " + it.name() + " as " + it.type())
         .findAny()
         .orElse("change the primary key");
-  }
-
-  /**
-   * To users, a table's predecessors are its own history. So they share its rights and its fate.
-   */
-  static void extendToPredecessors(Draft draft, Boot sender, Command.Definition command) {
-    switch (command) {
-      case Command.Grant grant -> grant.things().forEach(thing -> shareRights(draft, thing));
-      case Command.SetOwner set -> shareRights(draft, set.thing());
-      case Command.DropTable drop when drop.purge() ->
-          predecessors(draft, drop.table())
-              .forEach(
-                  it ->
-                      Rules.run(
-                          draft,
-                          sender,
-                          new Command.DropTable(it.id(), true, drop.cascade(), drop.user(), null)));
-      case Command.RaiseFloor raise ->
-          predecessors(draft, raise.table())
-              .forEach(
-                  it ->
-                      Retention.raiseFloor(
-                          draft,
-                          new Command.RaiseFloor(
-                              it.id(), Math.min(raise.floor(), it.droppedAt()))));
-      case Command.SetPolicies set ->
-          predecessors(draft, set.table())
-              .forEach(
-                  it ->
-                      draft.put(
-                          it.withHistory(
-                              withPoliciesOf(draft.table(set.table()).history(), it.history()))));
-      default -> {}
-    }
-  }
-
-  private static TableHistory withPoliciesOf(TableHistory model, TableHistory history) {
-    return history.withPolicies(model.hotFor(), model.retainFor(), model.passesTags());
-  }
-
-  private static List<Table> predecessors(Draft draft, int id) {
-    Table table = draft.before.tables().get(id);
-    return table == null ? List.of() : draft.before.predecessors(table);
-  }
-
-  private static void shareRights(Draft draft, Securable thing) {
-    if (thing.kind() == Securable.Kind.TABLE) {
-      predecessors(draft, thing.id())
-          .forEach(it -> Ownership.put(draft, Securable.table(it.id()), draft.access.on(thing)));
-    }
   }
 }

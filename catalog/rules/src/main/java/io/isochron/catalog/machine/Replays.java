@@ -292,7 +292,8 @@ final class Replays {
       long highest =
           policy != null
               ? Math.min(
-                  TaggedDeltas.highestFloor(draft.before, table), heldFrom(draft, table, floor))
+                  TaggedDeltas.highestFloorByOwnTags(draft.before, table),
+                  heldFrom(draft, table, floor))
               : draft.before.oldestTag(id).map(Tag::delta).orElse(floor);
       if (Math.min(floor, highest) > table.floor()) {
         Retention.raiseFloor(draft, new Command.RaiseFloor(id, Math.min(floor, highest), policy));

@@ -9,6 +9,7 @@ import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.ColdRoom;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.TaggedDeltas;
@@ -36,9 +37,14 @@ final class Retention {
     Table table = draft.table(raise.table());
     draft.before.requireReached(raise.floor());
     TableHistory old = table.history();
-    if (raise.byPolicy() == null
-        || raise.floor() > TaggedDeltas.highestFloor(draft.before, table)) {
-      Tags.requireNoneBefore(draft, table, raise.floor());
+    for (Table generation :
+        draft.entryFormat >= 4 && draft.site.upstream() == null
+            ? LogicalTable.of(draft.before, table).generations()
+            : List.of(table)) {
+      if (raise.byPolicy() == null
+          || raise.floor() > TaggedDeltas.highestFloorByOwnTags(draft.before, generation)) {
+        Tags.requireNoneBefore(draft, generation, raise.floor());
+      }
     }
     if (raise.byPolicy() != null && !raise.byPolicy().equals(old.retainFor())) {
       throw SqlState.ROLLED_BACK.error(

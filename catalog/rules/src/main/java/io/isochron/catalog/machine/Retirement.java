@@ -4,6 +4,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.Loads;
 import io.isochron.catalog.Placement;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
@@ -36,7 +37,7 @@ final class Retirement {
       if (staying < Collections.frequency(table.copies(), node.role())
           || table.shards().stream()
               .anyMatch(it -> strands(after, table, it) && !strands(before, table, it))) {
-        throw Tables.nowhereToGo(table, node.name());
+        throw Tables.nowhereToGo(LogicalTable.of(draft.before, table), node.name());
       }
     }
   }

@@ -88,7 +88,7 @@ public final class Rules {
         Permits.require(draft, as);
         run(draft, sender, as.command());
         Dependents.follow(draft, as.command());
-        Rebuilds.extendToPredecessors(draft, sender, as.command());
+        Generations.follow(draft, sender, as.command());
         EnumTypes.requireCurrent(draft);
         Ownership.adopt(draft, as);
         Comments.follow(draft, as.command());

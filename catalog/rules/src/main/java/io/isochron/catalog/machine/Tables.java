@@ -5,6 +5,7 @@ import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.Loads;
 import io.isochron.catalog.Placement;
 import io.isochron.catalog.Separation;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
@@ -138,21 +139,19 @@ final class Tables {
       for (Shard shard : table.shards()) {
         if (shard.holders().contains(leaving)
             && placement.wanted(table, shard.holders(), loads).contains(leaving)) {
-          throw nowhereToGo(table, leaving);
+          throw nowhereToGo(LogicalTable.of(draft.before, table), leaving);
         }
       }
     }
   }
 
-  static IsochronException nowhereToGo(Table table, String leaving) {
+  static IsochronException nowhereToGo(LogicalTable table, String leaving) {
     return SqlState.INVALID_PARAMETER.error(
         "no other node could take the copies of table \"%s\" from \"%s\"; first add one, or %s"
             .formatted(
                 table.name(),
                 leaving,
-                table.droppedAt() == 0
-                    ? "change the table's engines"
-                    : "purge that dropped table"));
+                table.isLiving() ? "change the table's engines" : "purge that dropped table"));
   }
 
   static void drop(Draft draft, Command.DropTable drop) {

@@ -2,6 +2,7 @@ package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
@@ -57,7 +58,8 @@ final class Tags {
     if (oldest.isPresent() && oldest.get().delta() < floor) {
       throw SqlState.DEPENDED_ON.error(
           "tag \"%s\" keeps delta %d of \"%s\" readable; drop the tag first"
-              .formatted(oldest.get().name(), oldest.get().delta(), table.name()));
+              .formatted(
+                  oldest.get().name(), oldest.get().delta(), LogicalTable.of(state, table).name()));
     }
   }
 }

@@ -47,9 +47,7 @@ public record NamedConsumer(
   }
 
   public boolean follows(CatalogState state, Table table) {
-    return isOfCluster()
-        || tables.contains(table.id())
-        || state.predecessors(table).stream().anyMatch(it -> tables.contains(it.id()));
+    return isOfCluster() || tables.contains(LogicalTable.idOf(table, state.tables()).first());
   }
 
   /** Whether it would miss changes if a table's deltas before {@code floor} went. */

@@ -3,7 +3,10 @@ package io.isochron.catalog.state;
 import io.isochron.core.schema.Constraint;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** A foreign key, with the table that has it. */
 public record Reference(Table child, Constraint.ForeignKey key) {
@@ -20,5 +23,33 @@ public record Reference(Table child, Constraint.ForeignKey key) {
       }
     }
     return found;
+  }
+
+  /**
+   * A foreign key that a generation had, as it is after any renames and rebuilds of its table.
+   * Nothing if either has been dropped.
+   */
+  public static Optional<Reference> asItIs(
+      CatalogState state, int generation, Constraint.ForeignKey key) {
+    Table then = state.tables().get(generation);
+    if (then == null) {
+      return Optional.empty();
+    }
+    LogicalTable child = LogicalTable.of(state, then);
+    return child.latest().schema().constraints(Constraint.ForeignKey.class).stream()
+        .filter(it -> child.isLiving() && rule(it).equals(rule(key)))
+        .filter(
+            it ->
+                IntStream.range(0, key.columns().size())
+                    .allMatch(
+                        nth ->
+                            child.heirsOf(then, key.columns().get(nth)).stream()
+                                .anyMatch(heir -> heir.id() == it.columns().get(nth))))
+        .min(Comparator.comparing(it -> !it.name().equals(key.name())))
+        .map(it -> new Reference(child.latest(), it));
+  }
+
+  private static Constraint.ForeignKey rule(Constraint.ForeignKey key) {
+    return key.asValidated().with("", _ -> 0);
   }
 }

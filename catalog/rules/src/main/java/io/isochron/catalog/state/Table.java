@@ -5,6 +5,7 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.Sharding;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.Since;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Column;
@@ -22,12 +23,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table, living or dropped.
+ * One generation of a {@link LogicalTable}: its rows and columns from its creation or a rebuild
+ * until the next.
  *
  * @param id never used again
  * @param schemas its columns from each delta on, oldest first; the first delta created the table
  * @param copies an engine's name for each copy that every shard should have in it
- * @param droppedAt the delta that dropped it, or 0
+ * @param droppedAt the delta that dropped or rebuilt it, or 0
  * @param lastDelta the last delta that changed its rows or its columns
  * @param lockedBy the open write that holds it, or 0
  */
@@ -238,6 +240,17 @@ public record Table(
   /** The oldest delta that may be read, or 0. */
   public long floor() {
     return history.floor();
+  }
+
+  /** Refuses a transaction whose reads have missed a change. */
+  public void requireUnchangedSince(long readDelta) {
+    if (lastDelta > readDelta) {
+      throw SqlState.ROLLED_BACK
+          .error(
+              "table \"%s\" was changed by delta %d, after this transaction's delta %d; retry the transaction"
+                  .formatted(name, lastDelta, readDelta))
+          .with(IsochronException.Field.TABLE, name);
+    }
   }
 
   /** Refuses a delta below the floor, unless a tag keeps it. */

@@ -21,11 +21,18 @@ public final class TaggedDeltas {
         : kept.stream().filter(of(state, table).collect(Collectors.toSet())::contains).toList();
   }
 
-  /**
-   * How far {@code retain_history} may raise a table's floor. It never passes a backup's tag, which
-   * has no user, or one that has yet to commit.
-   */
+  /** How far {@code retain_history} may raise the floor of any generation of a table. */
   public static long highestFloor(CatalogState state, Table table) {
+    return LogicalTable.of(state, table).generations().stream()
+        .mapToLong(it -> highestFloorByOwnTags(state, it))
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /**
+   * The same, by the tags of one generation. It never passes a backup's tag, which has no user, or
+   * one that has yet to commit.
+   */
+  public static long highestFloorByOwnTags(CatalogState state, Table table) {
     Stream<Tag> stopping =
         state.tags().values().stream()
             .filter(tag -> !table.history().passesTags() || tag.user().isEmpty());

@@ -6,6 +6,7 @@ import io.isochron.core.schema.Schema;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,8 +97,12 @@ public record View(
     return Stream.concat(tables.values().stream(), pastTables.stream());
   }
 
-  /** The same view, once a table that it reads has been succeeded by another with its columns. */
-  public View following(Table old, int successor) {
+  /**
+   * The same view, once a table that it reads has been succeeded by another with its columns.
+   *
+   * @param lasts whether a generation will still be there after the commit
+   */
+  public View following(Table old, int successor, IntPredicate lasts) {
     Map<String, Integer> read = new TreeMap<>(tables);
     Map<Integer, Schema> meant = new TreeMap<>(schemas);
     if (tables.containsValue(old.id())) {
@@ -106,9 +111,11 @@ public record View(
       meant.put(successor, schemaOf(old));
     }
     List<Integer> past =
-        pastTables.contains(old.id())
-            ? Stream.concat(pastTables.stream(), Stream.of(successor)).toList()
-            : pastTables;
+        Stream.concat(
+                pastTables.stream(),
+                Stream.of(successor).filter(_ -> pastTables.contains(old.id())))
+            .filter(lasts::test)
+            .toList();
     return new View(
         id,
         name,

@@ -6,6 +6,7 @@ import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
@@ -50,14 +51,14 @@ public final class Alterations {
   }
 
   /**
-   * Runs each change as a definition of its own, which sees those before it. An error fails the
+   * Runs each step as a definition of its own, which sees those before it. An error fails the
    * transaction, and so takes them all back.
    *
    * @param last whether the transaction ends with this statement
    */
   public static Result run(SessionState session, Statement.AlterTable statement, boolean last) {
-    for (var rest = statement.alterations().iterator(); rest.hasNext(); ) {
-      Alteration next = rest.next();
+    for (var rest = AlterationSteps.of(statement.alterations()).iterator(); rest.hasNext(); ) {
+      List<Alteration> next = rest.next();
       var _ =
           session.definitions().run(() -> run(session, statement, next), last && !rest.hasNext());
     }
@@ -65,7 +66,8 @@ public final class Alterations {
   }
 
   private static Result run(
-      SessionState session, Statement.AlterTable statement, Alteration alteration) {
+      SessionState session, Statement.AlterTable statement, List<Alteration> step) {
+    Alteration alteration = step.getFirst();
     switch (alteration) {
       case Alteration.AddColumn _,
           Alteration.OfConstraints _,
@@ -96,7 +98,7 @@ public final class Alterations {
     if (!statement.ifExists() || state.table(name, state.lastDelta()).isPresent()) {
       Table table = ReadRules.latest(state, session.searchPath(), statement.table());
       session.rights(state).require(Right.OWNER, table);
-      new Alterations(session, view, table).run(alteration);
+      new Alterations(session, view, table).run(step);
     }
     return new Result.Completed(TAG);
   }
@@ -108,8 +110,8 @@ public final class Alterations {
     }
   }
 
-  private void run(Alteration alteration) {
-    switch (alteration) {
+  private void run(List<Alteration> step) {
+    switch (step.getFirst()) {
       case Alteration.OfConstraints(ConstraintAlteration change) ->
           new ConstraintDefinitions(HeldTable.take(session, table)).run(change);
       case Alteration.AddColumn(ColumnDefinition column, var constraints, boolean ifNotExists) -> {
@@ -130,8 +132,10 @@ public final class Alterations {
         IndexDefinitions.requireFree(held.state(), held.beside(name));
         held.submit(new Command.RenameTable(table.id(), held.beside(name)));
       }
-      case Alteration.SetType set ->
-          new Retyping(HeldTable.take(session, table), set.column()).setType(set);
+      case Alteration.SetType _ ->
+          Retyping.setTypes(
+              HeldTable.take(session, table),
+              step.stream().map(Alteration.SetType.class::cast).toList());
       case Alteration.SetNotNull(String column, boolean notNull) ->
           new Retyping(HeldTable.take(session, table), column).setNotNull(notNull);
       case Alteration.SetOwner(String owner) ->
@@ -140,8 +144,8 @@ public final class Alterations {
       case Alteration.ResetOptions(List<String> options) -> changeOptions(Map.of(), options);
       case Alteration.ArchiveHistory(long horizon) -> {
         HistoryStatements.archive(session, table, horizon);
-        view.state()
-            .predecessors(table)
+        LogicalTable.of(view.state(), table)
+            .superseded()
             .forEach(
                 it -> HistoryStatements.archive(session, it, Math.min(horizon, it.droppedAt())));
       }

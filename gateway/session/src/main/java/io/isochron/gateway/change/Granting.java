@@ -2,6 +2,7 @@ package io.isochron.gateway.change;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
@@ -135,8 +136,9 @@ public final class Granting {
         schemas.forEach(state.access()::schema);
         Predicate<String> isMeant = name -> schemas.contains(state.access().schemaOf(name));
         yield Stream.concat(
-                state.tables().values().stream()
-                    .filter(table -> statement.revoke() || table.droppedAt() == 0)
+                LogicalTable.among(state.tables())
+                    .filter(table -> statement.revoke() || table.isLiving())
+                    .map(LogicalTable::latest)
                     .filter(table -> isMeant.test(table.name()))
                     .map(table -> Securable.table(table.id())),
                 state.views().values().stream()

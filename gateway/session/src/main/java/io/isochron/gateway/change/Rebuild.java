@@ -26,6 +26,7 @@ import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.VolatileFunction;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /**
@@ -111,14 +112,15 @@ final class Rebuild {
             .toList();
     try (LatestRows before = new LatestRows(session)) {
       held.submit(new Command.RebuildTable(old.id(), schema, cascade));
-      if (!schema.hasHiddenKey()) {
-        requireKey(
-            held,
-            before,
-            old,
-            schema.keyColumns().stream().map(it -> copied.get(columns.indexOf(it))).toList());
+      List<Expr> key =
+          schema.hasHiddenKey()
+              ? List.of()
+              : schema.keyColumns().stream().map(it -> copied.get(columns.indexOf(it))).toList();
+      boolean isVolatile = key.stream().anyMatch(VolatileFunction::isCalledBy);
+      if (!key.isEmpty() && !isVolatile) {
+        requireKey(held, before, old, key);
       }
-      TableWriter writer = new TableWriter(session, held.table());
+      TableWriter writer = TableWriter.ofRebuild(session, held.table());
       try {
         writer.skipConstraints();
         ChangeLayout layout = writer.layout(columns);
@@ -128,6 +130,9 @@ final class Rebuild {
         var _ = writer.finish();
       } finally {
         writer.fail();
+      }
+      if (isVolatile) {
+        requireRows(held, writer.rows());
       }
       if (session.cluster().catalog().state().tables().containsKey(old.id())) {
         empty(session, before, old);
@@ -163,6 +168,21 @@ final class Rebuild {
             it ->
                 ExprTrees.mapInputs(
                     it, input -> new Expr.Input(read.indexOf(input.index()), input.type()))));
+  }
+
+  /** Keys that cannot be computed twice are checked afterwards: a repeated one has cost a row. */
+  private static void requireRows(HeldTable held, long copied) {
+    Table table = held.table();
+    LongAdder kept = new LongAdder();
+    try (LatestRows after = new LatestRows(held.session())) {
+      after
+          .run(LatestRows.scan(table, table.schema().keyColumns()))
+          .drain(it -> kept.add(it.count()));
+    }
+    if (kept.sum() != copied) {
+      throw Violations.of(held.session(), held.state())
+          .duplicateInOldRows(table, Violations.keyName(held.state(), table));
+    }
   }
 
   private static void requireKey(HeldTable held, LatestRows before, Table old, List<Expr> key) {

@@ -1,10 +1,15 @@
 package io.isochron.gateway.change;
 
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
+import io.isochron.core.schema.Widening;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
@@ -35,25 +40,26 @@ final class RebuiltRestore {
   /** The rows of that delta, in the shared columns. */
   private final Plan wanted;
 
-  /** The predecessors are newest first, and end with the one that has the delta. */
-  RebuiltRestore(SessionState session, Table table, List<Table> predecessors, long delta) {
+  private final LogicalTable whole;
+
+  /** The table is the latest generation of the whole, as its writer has it. */
+  RebuiltRestore(SessionState session, Table table, LogicalTable whole, long delta) {
     this.session = session;
     this.table = table;
+    this.whole = whole;
     this.delta = delta;
-    past = predecessors.getLast();
+    past = whole.at(delta).orElseThrow();
     Schema then = past.schemaAt(delta);
+    then.columns().forEach(this::requireOnlyCast);
+
     List<Column> read = new ArrayList<>();
     List<Expr> values = new ArrayList<>();
     for (Column column : table.schema().columns()) {
       Column old = counterpart(column, then).orElse(null);
       if (old != null) {
-        Expr value = new Expr.Input(read.size(), old.type());
-        for (Table step : predecessors.reversed()) {
-          value = converted(value, counterpart(column, step.schema()).orElseThrow().type());
-        }
+        values.add(inTodaysType(new Expr.Input(read.size(), old.type()), column));
         read.add(old);
         shared.add(column);
-        values.add(converted(value, column.type()));
       } else if (then.column(column.name()).isPresent()
           && !column.name().equals(Schema.HIDDEN_KEY)) {
         throw Undo.replaced(table, column, delta);
@@ -62,10 +68,54 @@ final class RebuiltRestore {
     wanted = new Plan.Project(LatestRows.scan(past.withColumnsUpTo(delta), read), values);
   }
 
+  private void requireOnlyCast(Column old) {
+    for (Column heir : whole.heirsOf(past, old.id())) {
+      if (ColumnIds.nth(heir.id()) != ColumnIds.nth(old.id())) {
+        throw SqlState.NOT_SUPPORTED
+            .error(
+                "column \"%s\" of \"%s\" has been replaced or converted since delta %d, so no cast gives its values"
+                    .formatted(heir.name(), table.name(), delta))
+            .with(
+                IsochronException.Field.HINT,
+                "Write the old rows back with UPSERT INTO ... SELECT ... FOR SYSTEM_TIME AS OF DELTA %d."
+                    .formatted(delta));
+      }
+    }
+  }
+
   private static Optional<Column> counterpart(Column column, Schema schema) {
-    return schema.columns().stream()
-        .filter(it -> ColumnIds.nth(it.id()) == ColumnIds.nth(column.id()))
-        .findAny();
+    return schema.columnInPlace(ColumnIds.nth(column.id()));
+  }
+
+  /** A type in between that may lose something is left out, unless no cast leads past it. */
+  private Expr inTodaysType(Expr old, Column column) {
+    Expr value = old;
+    for (Table step : whole.superseded()) {
+      if (step.createdAt() > delta) {
+        DataType between = counterpart(column, step.schema()).orElseThrow().type();
+        if (holdsAllOf(between, value.type())) {
+          value = converted(value, between);
+        } else if (needsBridge(value.type(), between, column.type())) {
+          boolean isFloat = between.equals(DataType.REAL) || between.equals(DataType.DOUBLE);
+          value = converted(value, isFloat ? DataType.NUMERIC : between.unlimited());
+        }
+      }
+    }
+    return converted(value, column.type());
+  }
+
+  private static boolean holdsAllOf(DataType wider, DataType type) {
+    return !Types.isText(type.scalar().kind())
+        && Types.isExact(type.scalar().kind()) == Types.isExact(wider.scalar().kind())
+        && Types.comparable(type, wider).filter(wider::equals).isPresent();
+  }
+
+  /** Text that was a fraction or a boolean cannot be read as an integer. */
+  private static boolean needsBridge(DataType from, DataType between, DataType to) {
+    if (!Types.isText(from.scalar().kind()) || Types.isText(to.scalar().kind())) {
+      return !Types.convertsExplicitly(from, to);
+    }
+    return Types.isInteger(to.scalar().kind()) || !Types.convertsOnAssignment(between, to);
   }
 
   /** Text that is too long for the type is refused, and not cut. */
@@ -98,7 +148,7 @@ final class RebuiltRestore {
                           repeated);
                 });
         gone = except(gone, new Plan.Project(wanted, keys), key);
-        changed = except(wanted, LatestRows.scan(table, shared), shared);
+        changed = except(wanted, withNothingNewer(writer.layout(shared)), shared);
       }
       ChangeLayout ofKeys = writer.layout(key);
       ChangeLayout ofRows = writer.layout(shared);
@@ -109,20 +159,59 @@ final class RebuiltRestore {
     }
   }
 
-  /**
-   * The rows of one plan that another lacks. Values that are equal but look different are unlike.
-   */
+  /** The shared columns of today's rows, less those that have a value in a newer column. */
+  private Plan withNothingNewer(ChangeLayout layout) {
+    List<Column> all = table.schema().columns();
+    Plan rows = LatestRows.scan(table, all);
+    List<Expr> inputs = ExprTrees.columns(rows.types());
+    List<Expr> unset =
+        all.stream()
+            .filter(it -> !shared.contains(it))
+            .map(
+                it ->
+                    alike(
+                        Comparison.NOT_DISTINCT,
+                        inputs.get(all.indexOf(it)),
+                        unsetValue(it, layout)))
+            .toList();
+    return new Plan.Project(
+        new Plan.Filter(rows, Exprs.and(unset)),
+        shared.stream().map(it -> inputs.get(all.indexOf(it))).toList());
+  }
+
+  /** A newer column's constant default, or else what the old rows got as it was added. */
+  private Expr unsetValue(Column column, ChangeLayout layout) {
+    if (column.defaultValue() != null) {
+      return layout.defaultExpression(column);
+    }
+    for (Table generation : whole.generations()) {
+      Column added = counterpart(column, generation.schema()).orElse(null);
+      for (Backfill backfill : generation.schemas().getLast().backfills()) {
+        if (added != null
+            && backfill.column() == added.id()
+            && Widening.keepsValues(added.type(), column.type())) {
+          return Expr.Literal.of(column.type(), backfill.vector(), 0);
+        }
+      }
+    }
+    return new Expr.Literal(column.type(), null);
+  }
+
+  /** The rows of one plan that another lacks. */
   private static Plan except(Plan some, Plan others, List<Column> columns) {
     List<Expr> alike = new ArrayList<>();
     for (Expr value : ExprTrees.columns(some.types())) {
-      Expr form =
-          ValueOrder.isLoose(value.type()) || value.type().scalar().equals(DataType.JSON)
-              ? Exprs.cast(value, DataType.TEXT)
-              : value;
       Comparison equal =
           columns.get(alike.size()).notNull() ? Comparison.EQUAL : Comparison.NOT_DISTINCT;
-      alike.add(Exprs.compare(equal, form, ExprTrees.shift(form, columns.size())));
+      alike.add(alike(equal, value, ExprTrees.shift(value, columns.size())));
     }
     return new Plan.Join(Plan.JoinKind.ANTI, some, others, Exprs.and(alike));
+  }
+
+  /** Values that are equal but look different are unlike. */
+  private static Expr alike(Comparison equal, Expr one, Expr other) {
+    return ValueOrder.isLoose(one.type()) || one.type().scalar().equals(DataType.JSON)
+        ? Exprs.compare(equal, Exprs.cast(one, DataType.TEXT), Exprs.cast(other, DataType.TEXT))
+        : Exprs.compare(equal, one, other);
   }
 }

@@ -1,5 +1,6 @@
 package io.isochron.gateway.change;
 
+import io.isochron.catalog.state.Reference;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
@@ -94,14 +95,14 @@ public final class ReferentialActions {
       gone.leaveToCheck(session, set);
       return;
     }
-    Checks.lockChild(session, gone.reference().child().id());
+    Reference held =
+        Checks.lockChild(session, gone.reference().child().id(), key)
+            .orElseThrow(
+                () ->
+                    SqlState.ROLLED_BACK.error(
+                        "constraint \"%s\" has been changed meanwhile; retry the transaction"
+                            .formatted(key.name())));
     try (LatestRows latest = new LatestRows(session)) {
-      Table child = latest.table(gone.reference().child().id());
-      if (!child.schema().constraints().contains(key)) {
-        throw SqlState.ROLLED_BACK.error(
-            "constraint \"%s\" has been changed meanwhile; retry the transaction"
-                .formatted(key.name()));
-      }
       if (set.isEverything()) {
         throw SqlState.LIMIT_EXCEEDED.error(
             "this statement changes too many rows for the action of constraint \"%s\"; change fewer at a time"
@@ -113,9 +114,9 @@ public final class ReferentialActions {
         values = latest.missing(latest.table(key.parent()), key.parentColumns(), values);
       }
       if (action == Action.RESTRICT) {
-        Checks.requireUnreferenced(session, latest, gone.reference(), values);
+        Checks.requireUnreferenced(session, latest, held, values);
       } else {
-        new Children(child, key, action, ofDeleted).change(latest, values);
+        new Children(held.child(), held.key(), action, ofDeleted).change(latest, values);
       }
     }
     if (action == Action.SET_DEFAULT || isShared()) {

@@ -32,12 +32,22 @@ import io.isochron.sql.statement.Alteration;
 import io.isochron.sql.statement.ConstraintAlteration;
 import io.isochron.sql.statement.SequenceClauses;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Changes a column's type, or whether it takes NULL. It blocks. */
 final class Retyping {
+  /**
+   * A change of type that is yet to be made.
+   *
+   * @param value an expression over the table's columns as they are
+   * @param inPlace whether the stored bytes already are the new values
+   */
+  private record Conversion(Retyping of, Column column, Expr value, boolean inPlace) {}
+
   private final HeldTable held;
   private final SessionState session;
   private final Column old;
@@ -71,9 +81,37 @@ final class Retyping {
   }
 
   /**
-   * Touches no row if the stored bytes already are the new values. Otherwise the table is rebuilt.
+   * Makes all the changes of type of one statement, each from the rows as they were before it. The
+   * table is rebuilt once, unless all can be made in place.
    */
-  void setType(Alteration.SetType set) {
+  static void setTypes(HeldTable held, List<Alteration.SetType> changes) {
+    List<Conversion> all = new ArrayList<>();
+    int freePlace = held.table().idsUsed();
+    for (Alteration.SetType set : changes) {
+      if (all.stream().anyMatch(it -> it.column.name().equals(set.column()))) {
+        throw SqlState.NOT_SUPPORTED.error(
+            "cannot alter type of column \"%s\" twice".formatted(set.column()));
+      }
+      all.add(new Retyping(held, set.column()).conversion(set, freePlace));
+      freePlace = Math.max(freePlace, ColumnIds.nth(all.getLast().column.id()) + 1);
+    }
+
+    all.forEach(it -> it.of.retypeIdentity(it.column.type()));
+    if (all.stream().allMatch(Conversion::inPlace)) {
+      all.forEach(it -> it.of.redefine(it.column));
+    } else {
+      Schema schema = held.schema();
+      Map<Integer, Expr> values = new HashMap<>();
+      for (Conversion it : all) {
+        schema = schema.withColumnReplaced(it.of.old, it.column);
+        values.put(it.column.id(), it.value);
+      }
+      Rebuild.run(held, schema, values, false);
+    }
+    all.forEach(it -> it.of.validate(it.column, it.inPlace));
+  }
+
+  private Conversion conversion(Alteration.SetType set, int freePlace) {
     UserTypes types = session.searchPath().types(held.state());
     DataType type = types.resolve(set.type());
     Schema schema = held.schema();
@@ -98,25 +136,22 @@ final class Retyping {
     String byDefault = convertedDefault(type);
     boolean isCast = isPlainCast(value, stored);
     // RESTORE casts the old values of a column that has kept its place among the ids.
-    int id =
-        ColumnIds.of(isCast ? ColumnIds.nth(old.id()) : held.table().idsUsed(), type.holdsBytes());
+    int id = ColumnIds.of(isCast ? ColumnIds.nth(old.id()) : freePlace, type.holdsBytes());
     Column column = new Column(id, old.name(), type, old.notNull(), byDefault);
     boolean inPlace =
         isCast
             && Widening.keepsValues(old.type(), type)
             && (!schema.isKey(old) || KeyCodec.width(old.type()) == KeyCodec.width(type));
+    return new Conversion(this, column, value, inPlace);
+  }
+
+  private void retypeIdentity(DataType type) {
     if (isIdentity()) {
       ColumnDefaults.alterIdentity(
           held,
           new ConstraintAlteration.AlterIdentity(
               old.name(), null, new SequenceClauses(type, Map.of(), null, null, null)));
     }
-    if (inPlace) {
-      redefine(column);
-    } else {
-      Rebuild.run(held, schema.withColumnReplaced(old, column), Map.of(id, value), false);
-    }
-    validate(column, inPlace);
   }
 
   /** Whether a value is only the stored one converted, in a way that no time zone has a part in. */

@@ -76,15 +76,25 @@ final class TableWriter {
 
   /** Takes the table. The caller must end with {@link #finish} or {@link #fail}. */
   TableWriter(SessionState session, TableName name, CatalogState fresh) {
-    this(session, ReadRules.latest(fresh, session.searchPath(), name), fresh);
+    this(
+        session,
+        ReadRules.latest(fresh, session.searchPath(), name),
+        fresh,
+        session.transaction().snapshot());
   }
 
   /** For a write that is open. */
   TableWriter(SessionState session, Table table) {
-    this(session, table, session.cluster().catalog().state());
+    this(session, table, session.cluster().catalog().state(), session.transaction().snapshot());
   }
 
-  private TableWriter(SessionState session, Table named, CatalogState fresh) {
+  /** For the first rows of a generation, which come from the latest and rest on no earlier read. */
+  static TableWriter ofRebuild(SessionState session, Table table) {
+    return new TableWriter(session, table, session.cluster().catalog().state(), null);
+  }
+
+  private TableWriter(
+      SessionState session, Table named, CatalogState fresh, @Nullable Long readDelta) {
     Settings settings = session.settings();
     int id = named.id();
     this.session = session;
@@ -105,6 +115,7 @@ final class TableWriter {
 
     try {
       locked.requireUntagged(table);
+      locked.requireBuiltFrom(readDelta, table);
     } catch (IsochronException e) {
       stream.fail();
       throw e;

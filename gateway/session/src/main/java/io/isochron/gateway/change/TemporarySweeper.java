@@ -2,6 +2,7 @@ package io.isochron.gateway.change;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
@@ -15,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,15 +69,12 @@ public final class TemporarySweeper {
     }
   }
 
-  /** A purge waits for any backup that holds the table, and takes its predecessors along. */
+  /** A purge waits for any backup that holds the table. */
   private static List<Command.DropTable> purgesOf(CatalogState state, Predicate<String> isOurs) {
-    Set<Integer> succeeded =
-        state.tables().values().stream()
-            .map(it -> it.origin().predecessor())
-            .collect(Collectors.toSet());
-    return state.tables().values().stream()
-        .filter(it -> it.droppedAt() != 0 && isOurs.test(it.name()))
-        .filter(it -> !succeeded.contains(it.id()) && state.oldestTag(it.id()).isEmpty())
+    return LogicalTable.among(state.tables())
+        .filter(it -> !it.isLiving() && isOurs.test(it.name()))
+        .map(LogicalTable::latest)
+        .filter(it -> state.oldestTag(it.id()).isEmpty())
         .map(it -> new Command.DropTable(it.id(), true, true, User.ADMIN, null))
         .toList();
   }

@@ -3,6 +3,7 @@ package io.isochron.gateway.change;
 import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
@@ -34,13 +35,13 @@ import io.isochron.pgwire.ResultColumn;
 import io.isochron.sql.statement.Operand;
 import io.isochron.sql.statement.Statement;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** RESTORE TABLE and REVERT DELTA: ordinary writes, whose changes come from history. They block. */
@@ -77,20 +78,29 @@ public final class Undo {
   public static Result restore(SessionState session, Statement.Restore statement) {
     Undo undo = new Undo(session);
     long delta = undo.snapshot.deltaOf(statement.delta());
-    List<Table> lineage =
-        undo.lineage(session.searchPath().find(undo.state, statement.table()), delta);
-    Table table = lineage.getFirst();
+    Table table = ReadRules.latest(undo.state, session.searchPath(), statement.table());
+    undo.requireRights(table);
+    LogicalTable whole = LogicalTable.of(undo.state, table);
+    Table past =
+        whole
+            .at(delta)
+            .orElseThrow(
+                () ->
+                    SqlState.UNDEFINED_TABLE.error(
+                        "the table that is now called \"%s\" did not exist at delta %d; copy the rows of any that had its name with INSERT ... SELECT"
+                            .formatted(table.name(), delta)));
+    past.requireRetained(delta);
     if (statement.delta() instanceof Operand.Tag(String tag)
-        && !undo.state.tag(tag).tables().contains(lineage.getLast().id())) {
+        && !undo.state.tag(tag).tables().contains(past.id())) {
       throw SqlState.INVALID_PARAMETER.error(
           "tag \"%s\" is not for table \"%s\"; see sys.tags, or restore TO DELTA"
               .formatted(tag, table.name()));
     }
-    try (var _ = session.cluster().reads().holdHistory(lineage.stream())) {
+    try (var _ = session.cluster().reads().holdHistory(Stream.of(past, table).distinct())) {
       long rows =
-          lineage.size() == 1
+          past.id() == table.id()
               ? undo.stage(table, delta, Long.MAX_VALUE)
-              : undo.stageAcross(lineage, delta);
+              : undo.stageAcross(whole, delta);
       undo.finish("restore_table", table.name(), "to delta " + delta);
       return new Result.Completed("RESTORE " + rows);
     }
@@ -158,25 +168,6 @@ public final class Undo {
     return state.table(name, delta).isEmpty() && state.table(name, delta - 1).isPresent();
   }
 
-  /** The table that has or had a name, and its predecessors back to the one that has a delta. */
-  private List<Table> lineage(String name, long delta) {
-    List<Table> lineage = new ArrayList<>();
-    state
-        .table(name, state.lastDelta())
-        .ifPresent(
-            table -> {
-              lineage.add(table);
-              lineage.addAll(state.predecessors(table));
-            });
-    lineage.removeIf(table -> table.droppedAt() != 0 && table.droppedAt() <= delta);
-    if (lineage.isEmpty() || !lineage.getLast().existsAt(delta)) {
-      return List.of(stillLiving(name, delta));
-    }
-    requireRights(lineage.getFirst());
-    lineage.getLast().requireRetained(delta);
-    return lineage;
-  }
-
   private void requireRights(Table table) {
     snapshot.requireReadable(table);
     for (Right right : List.of(Right.INSERT, Right.UPDATE, Right.DELETE)) {
@@ -187,6 +178,11 @@ public final class Undo {
   private Table stillLiving(String name, long delta) {
     Table table = ReadRules.table(state, name, delta);
     requireRights(table);
+    if (LogicalTable.of(state, table).wasRebuiltBy(delta)) {
+      throw SqlState.UNDEFINED_TABLE.error(
+          "delta %d rebuilt \"%s\", so it cannot be reverted; RESTORE the table to the delta before it"
+              .formatted(delta, name));
+    }
     if (table.droppedAt() != 0) {
       throw SqlState.UNDEFINED_TABLE.error(
           "the table \"%s\" of delta %d was dropped or rebuilt by delta %d; copy its rows into a new one"
@@ -202,13 +198,12 @@ public final class Undo {
     return write(table, writer -> stage(writer, after, through));
   }
 
-  private long stageAcross(List<Table> lineage, long delta) {
+  private long stageAcross(LogicalTable table, long delta) {
     return write(
-        lineage.getFirst(),
+        table.latest(),
         writer -> {
           writer.requireUnchanged();
-          new RebuiltRestore(session, writer.table(), lineage.subList(1, lineage.size()), delta)
-              .stage(writer);
+          new RebuiltRestore(session, writer.table(), table, delta).stage(writer);
         });
   }
 

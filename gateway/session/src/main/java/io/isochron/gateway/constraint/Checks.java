@@ -10,6 +10,7 @@ import io.isochron.core.schema.Constraint;
 import io.isochron.executor.rows.KeyTable;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.constraint.LatestRows.Values;
+import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.PendingChecks.Cause;
 import io.isochron.gateway.session.PendingChecks.Item;
 import io.isochron.gateway.session.SessionState;
@@ -19,8 +20,11 @@ import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,18 +87,49 @@ public final class Checks {
             SqlState.NO_ACTIVE_TRANSACTION.error(tag + " can only be used in transaction blocks"));
   }
 
-  /** Takes a foreign key's table for a write that holds its parent. */
-  public static void lockChild(SessionState session, int child) {
-    if (session.cluster().catalog().state().tables().containsKey(child)) {
-      session.transaction().lockAsItIs(child, session.settings());
+  /**
+   * Takes a foreign key's table for a write that holds its parent. Others could change that table
+   * until then, so this returns the key as it is now, or nothing if it has been dropped.
+   */
+  public static Optional<Reference> lockChild(
+      SessionState session, int generation, Constraint.ForeignKey key) {
+    Supplier<Optional<Reference>> now =
+        () -> Reference.asItIs(known(session).state(), generation, key);
+    for (Optional<Reference> found = now.get(); found.isPresent(); ) {
+      Table child = found.get().child();
+      Predicate<Reference> isSame = it -> it.child().id() == child.id();
+      try {
+        if (known(session).stored(child) != null) {
+          session.transaction().lockAsItIs(child.id(), session.settings());
+        }
+      } catch (IsochronException e) {
+        if (e.state() != SqlState.UNDEFINED_TABLE || now.get().filter(isSame).isPresent()) {
+          throw e;
+        }
+      }
+      found = now.get();
+      if (found.filter(isSame).isPresent()) {
+        return found;
+      }
     }
+    return Optional.empty();
+  }
+
+  private static CatalogView known(SessionState session) {
+    return session.definitions().over(session.cluster().catalog().state());
   }
 
   private static void run(SessionState session, Item item, ValueSet values) {
-    CatalogState known = session.definitions().over(session.cluster().catalog().state()).state();
-    if (item.cause() == Cause.REMOVED && asItIs(item, known) != null) {
-      lockChild(session, item.table());
+    if (item.cause() == Cause.REMOVED && item.constraint() instanceof Constraint.ForeignKey key) {
+      lockChild(session, item.table(), key)
+          .map(it -> new Item(it.child().id(), it.key(), Cause.REMOVED))
+          .ifPresent(it -> runOnHeld(session, it, values));
+    } else {
+      runOnHeld(session, item, values);
     }
+  }
+
+  private static void runOnHeld(SessionState session, Item item, ValueSet values) {
     try (LatestRows latest = new LatestRows(session)) {
       switch (asItIs(item, latest.state())) {
         case Constraint.Unique unique ->
@@ -105,7 +140,10 @@ public final class Checks {
     }
   }
 
-  /** An item's constraint under its present name; null if it has been dropped. */
+  /**
+   * An item's constraint under its present name; null if it has been dropped, or checked ahead of
+   * the write's own rebuild.
+   */
   private static @Nullable Constraint asItIs(Item item, CatalogState state) {
     Table table = state.tables().get(item.table());
     return table == null || table.droppedAt() != 0

@@ -75,12 +75,16 @@ public record Violations(CatalogState state, Rights rights, ZoneId zone) {
 
   public IsochronException duplicateInOldRows(
       Table table, String constraint, List<Integer> ids, Rows value) {
-    return error(
-            SqlState.UNIQUE_VIOLATION,
-            table,
-            constraint,
-            "could not create unique index \"%s\"".formatted(constraint))
+    return duplicateInOldRows(table, constraint)
         .with(Field.DETAIL, key(table, ids, value) + " is duplicated.");
+  }
+
+  public IsochronException duplicateInOldRows(Table table, String constraint) {
+    return error(
+        SqlState.UNIQUE_VIOLATION,
+        table,
+        constraint,
+        "could not create unique index \"%s\"".formatted(constraint));
   }
 
   IsochronException orphan(Table child, Constraint.ForeignKey key, LatestRows.Values value) {

@@ -4,6 +4,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -46,7 +47,7 @@ public final class ConsumerCommands {
         yield new ConsumerChange.Create(
             create.tables().stream()
                 .map(name -> ReadRules.latest(state, session.searchPath(), name))
-                .map(table -> state.original(table).id())
+                .map(table -> LogicalTable.of(state, table).id().first())
                 .toList(),
             create.after(),
             create.maxLag() == null ? NamedConsumer.USUAL_MAX_LAG : Age.parse(create.maxLag()));

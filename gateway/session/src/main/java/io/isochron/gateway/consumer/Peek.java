@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
@@ -58,8 +59,8 @@ public final class Peek {
   private final CatalogState state;
   private final Rights rights;
 
-  /** For each followed table, the tables that it has been, oldest first. */
-  private final List<List<Table>> followed;
+  /** Less any that have been purged. */
+  private final List<LogicalTable> followed;
 
   private final Set<Integer> described = new HashSet<>();
   private final List<List<@Nullable Object>> rows = new ArrayList<>();
@@ -68,7 +69,7 @@ public final class Peek {
     this.session = session;
     this.state = state;
     rights = session.rights(state);
-    followed = consumer.tables().stream().map(state::incarnations).toList();
+    followed = LogicalTable.followedBy(state, consumer).toList();
   }
 
   public static Result run(SessionState session, Statement.PeekConsumer statement) {
@@ -95,23 +96,20 @@ public final class Peek {
           "consumer \"%s\" is that of a standby or a backup; choose another name"
               .formatted(consumer.name()));
     }
-    if (followed.contains(List.<Table>of())) {
+    if (followed.size() < consumer.tables().size()) {
       throw SqlState.UNDEFINED_TABLE.error(
           "a table of consumer \"%s\" has been purged; drop the consumer, and create one for its other tables after delta %d"
               .formatted(consumer.name(), consumer.delta()));
     }
-    followed.forEach(tables -> rights.require(Right.SELECT, tables.getLast()));
+    followed.forEach(table -> rights.require(Right.SELECT, table.latest()));
     state.requireCommitted(consumer.delta());
     consumer.requireRetained(state);
   }
 
   private long snapshot(long delta) {
     DeltaRecord record = recordsAfter(state.gaps().before(delta, 1), 1).getFirst();
-    for (List<Table> tables : followed) {
-      Table table = at(tables, delta);
-      if (table != null) {
-        add(Action.SNAPSHOT, record, 0, null, table);
-      }
+    for (LogicalTable table : followed) {
+      table.at(delta).ifPresent(it -> add(Action.SNAPSHOT, record, 0, null, it));
     }
     return delta;
   }
@@ -149,9 +147,9 @@ public final class Peek {
     if (endsGap) {
       add(Action.RECOVERY, record, previous, null, null);
     }
-    for (List<Table> tables : followed) {
-      Table was = at(tables, previous);
-      Table is = at(tables, delta);
+    for (LogicalTable table : followed) {
+      Table was = table.at(previous).orElse(null);
+      Table is = table.at(delta).orElse(null);
       if (was == null || is == null) {
         if (was != null || is != null) {
           add(was == null ? Action.CREATE : Action.DROP, record, previous, was, is);
@@ -196,19 +194,10 @@ public final class Peek {
   private void end(long through) {
     boolean allDropped =
         followed.stream()
-            .map(List::getLast)
+            .map(LogicalTable::latest)
             .allMatch(it -> it.droppedAt() != 0 && it.droppedAt() <= through);
     Action action =
         allDropped ? Action.FINISHED : through < state.lastDelta() ? Action.MORE : Action.LATEST;
     rows.add(Cells.row(through, action, null, null, null, null, null, null, null));
-  }
-
-  private static @Nullable Table at(List<Table> incarnations, long delta) {
-    for (Table table : incarnations) {
-      if (table.existsAt(delta)) {
-        return table;
-      }
-    }
-    return null;
   }
 }

@@ -2,6 +2,7 @@ package io.isochron.gateway.read;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Grants;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
@@ -30,7 +31,8 @@ record AccessRows(CatalogState state, Rights rights) {
   Stream<List<@Nullable Object>> grants() {
     return Stream.of(
             state.access().schemaNames().flatMap(it -> rows(state.access().schema(it), it, 0)),
-            state.tables().values().stream()
+            LogicalTable.among(state.tables())
+                .map(LogicalTable::latest)
                 .flatMap(it -> rows(Securable.table(it.id()), it.name(), it.droppedAt())),
             state.views().values().stream()
                 .flatMap(it -> rows(Securable.view(it.id()), it.name(), 0)))

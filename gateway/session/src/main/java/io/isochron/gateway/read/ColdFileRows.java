@@ -1,8 +1,10 @@
 package io.isochron.gateway.read;
 
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.executor.exchange.ChunkStore;
@@ -40,6 +42,7 @@ final class ColdFileRows implements RowCursor {
 
   private final List<ResultColumn> columns;
   private final SessionState session;
+  private final CatalogState state;
   private final Deque<Table> tables;
   private final boolean onlyDamaged;
   private final ChunkStore store;
@@ -50,9 +53,14 @@ final class ColdFileRows implements RowCursor {
   private int batchesGiven;
 
   ColdFileRows(
-      List<ResultColumn> columns, SessionState session, List<Table> tables, boolean onlyDamaged) {
+      List<ResultColumn> columns,
+      SessionState session,
+      CatalogState state,
+      List<Table> tables,
+      boolean onlyDamaged) {
     this.columns = columns;
     this.session = session;
+    this.state = state;
     this.tables = new ArrayDeque<>(tables);
     this.onlyDamaged = onlyDamaged;
     Memory memory = new Memory(MEMORY_BYTES, session.memory().hold("a list of cold files"));
@@ -134,16 +142,18 @@ final class ColdFileRows implements RowCursor {
   }
 
   private void add(Table table, ColdRange range, List<ColdFile> files, Spool rows) {
+    String name = LogicalTable.of(state, table).name();
     for (List<ColdFile> some : files.stream().gather(Gatherers.windowFixed(Batch.ROWS)).toList()) {
       List<List<@Nullable Object>> cells = new ArrayList<>();
-      some.forEach(file -> cells.add(row(table, range, file)));
+      some.forEach(file -> cells.add(row(name, table, range, file)));
       rows.add(Cells.rows(columns, cells), store);
     }
   }
 
-  private static List<@Nullable Object> row(Table table, ColdRange range, ColdFile file) {
+  private static List<@Nullable Object> row(
+      String name, Table table, ColdRange range, ColdFile file) {
     return Cells.row(
-        table.name(),
+        name,
         table.id(),
         file.name(),
         file.shard(),

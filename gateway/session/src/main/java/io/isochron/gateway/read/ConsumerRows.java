@@ -1,11 +1,10 @@
 package io.isochron.gateway.read;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Rights;
-import io.isochron.catalog.state.Table;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,25 +32,23 @@ final class ConsumerRows {
                     it.user(),
                     it.createdAt(),
                     it.advancedAt(),
-                    it.tables().stream()
-                        .map(state.tables()::get)
-                        .filter(Objects::nonNull)
-                        .filter(rights::sees)
+                    seen(state, rights, it)
                         .map(ConsumerRows::origin)
                         .collect(Collectors.joining(","))));
   }
 
-  /** What {@code table_origin()} gives for an original table, and for those rebuilt from it. */
-  static String origin(Table original) {
-    return original.createdAt() + "." + original.id();
+  /** What {@code table_origin()} gives. */
+  static String origin(LogicalTable table) {
+    return table.createdAt() + "." + table.id().first();
   }
 
   private static List<String> seenTables(
       CatalogState state, Rights rights, NamedConsumer consumer) {
-    return consumer.tables().stream()
-        .map(state::incarnations)
-        .filter(all -> !all.isEmpty() && rights.sees(all.getLast()))
-        .map(all -> all.getLast().name())
-        .toList();
+    return seen(state, rights, consumer).map(LogicalTable::name).toList();
+  }
+
+  private static Stream<LogicalTable> seen(
+      CatalogState state, Rights rights, NamedConsumer consumer) {
+    return LogicalTable.followedBy(state, consumer).filter(table -> rights.sees(table.latest()));
   }
 }

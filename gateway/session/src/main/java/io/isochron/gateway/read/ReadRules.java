@@ -1,6 +1,7 @@
 package io.isochron.gateway.read;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -38,10 +39,14 @@ public final class ReadRules {
     return table(state, stored, state.lastDelta());
   }
 
-  /** The tables that have had a stored name and are not purged, oldest first. */
+  /**
+   * The latest generation of each table that has a stored name or was dropped under it, oldest
+   * first.
+   */
   public static Stream<Table> everNamed(CatalogState state, String name) {
     return state.tableIds().getOrDefault(name, List.of()).stream()
         .flatMap(id -> Stream.ofNullable(state.tables().get(id)))
+        .filter(table -> LogicalTable.of(state, table).latest().id() == table.id())
         .sorted(Comparator.comparing(table -> table.droppedAt() == 0));
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
@@ -240,7 +241,7 @@ final class SessionCalls {
     if (!snapshot.rights().sees(table)) {
       snapshot.rights().require(Right.SELECT, table);
     }
-    return ConsumerRows.origin(state.original(table));
+    return ConsumerRows.origin(LogicalTable.of(state, table));
   }
 
   private static long number(Rows in, int column, int row) {

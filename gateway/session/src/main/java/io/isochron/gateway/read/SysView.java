@@ -7,7 +7,6 @@ import static io.isochron.core.schema.DataType.INTEGER;
 import static io.isochron.core.schema.DataType.TEXT;
 import static io.isochron.core.schema.DataType.TIMESTAMPTZ;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.EngineList;
 import io.isochron.catalog.state.AuditEvent;
@@ -15,6 +14,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Rights;
@@ -48,6 +48,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -259,11 +260,17 @@ enum SysView {
               state.writes().values().stream()
                   .filter(rights::sees)
                   .map(write -> row(write, state)));
-      case TABLES -> cursor(tables.filter(SysView::isLiving).map(SysView::row));
+      case TABLES ->
+          cursor(
+              tables
+                  .filter(SysView::isLiving)
+                  .map(it -> LogicalTable.of(state, it))
+                  .map(SysView::row));
       case COLD_FILES ->
           new ColdFileRows(
               columns,
               session,
+              state,
               tables.toList(),
               wanted.get(DAMAGED_COLUMN) instanceof LongVector damaged && damaged.get(0) != 0);
       case SHARDS ->
@@ -435,31 +442,35 @@ enum SysView {
 
   private static String names(List<Integer> tables, CatalogState state) {
     return tables.stream()
-        .map(id -> requireNonNull(state.tables().get(id)).name())
+        .map(id -> LogicalTable.ofGeneration(state, id).orElseThrow().name())
         .collect(Collectors.joining(","));
   }
 
-  private static List<@Nullable Object> row(Table table) {
-    long oldest = ReadRules.oldestDelta(table);
+  private static List<@Nullable Object> row(LogicalTable whole) {
+    Table table = whole.latest();
     TableHistory history = table.history();
     return Cells.row(
         table.name(),
         EngineList.print(table.copies()),
         table.lastDelta(),
-        Math.max(oldest, table.horizon()),
-        oldest,
+        whole.oldestHotDelta(),
+        whole.oldestDelta(),
         table.id(),
         Objects.toString(history.hotFor(), null),
         Objects.toString(history.retainFor(), null),
-        history.sum(ColdRange::fileCount),
-        history.cold().stream().mapToLong(ColdRange::rows).sum(),
-        history.sum(ColdRange::bytes),
-        history.sum(ColdRange::damagedFiles),
+        total(whole, it -> it.sum(ColdRange::fileCount)),
+        total(whole, it -> it.cold().stream().mapToLong(ColdRange::rows).sum()),
+        total(whole, it -> it.sum(ColdRange::bytes)),
+        total(whole, it -> it.sum(ColdRange::damagedFiles)),
         String.join(",", table.schema().shardColumns().stream().map(Column::name).toList()),
-        table.createdAt(),
-        (long) history.snapshots().size(),
+        whole.createdAt(),
+        total(whole, it -> it.snapshots().size()),
         !history.passesTags(),
         table.shardCount());
+  }
+
+  private static long total(LogicalTable table, ToLongFunction<TableHistory> measure) {
+    return table.generations().stream().map(Table::history).mapToLong(measure).sum();
   }
 
   private static List<@Nullable Object> row(Progress.CopyStatus copy) {

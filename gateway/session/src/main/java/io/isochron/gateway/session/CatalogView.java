@@ -1,6 +1,7 @@
 package io.isochron.gateway.session;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
@@ -65,6 +66,19 @@ public record CatalogView(CatalogState committed, CatalogState state) {
             .withOnlyColumns(columns)
             .withIndexes(List.of())
             .withShards(Collections.nCopies(table.shardCount(), UNHELD));
+  }
+
+  /**
+   * Refuses if the transaction has rebuilt a table from rows that are newer than its reads. The
+   * catalog makes that check as a write takes a table, but knows no generation before its commit.
+   */
+  public void requireBuiltFrom(@Nullable Long readDelta, Table table) {
+    if (readDelta != null && stored(table) == null) {
+      LogicalTable.of(state, table)
+          .at(committed.lastDelta())
+          .map(this::stored)
+          .ifPresent(source -> source.requireUnchangedSince(readDelta));
+    }
   }
 
   /** A tag's delta. That of the transaction itself is known only once it has committed. */

@@ -1,0 +1,64 @@
+package io.isochron.gateway.change;
+
+import io.isochron.sql.lex.Token;
+import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.statement.Alteration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Orders the changes of one ALTER TABLE so that every USING reads the row as it was before the
+ * statement. The changes of type are one step, and any other is a step by itself.
+ */
+final class AlterationSteps {
+  private AlterationSteps() {}
+
+  /** The changes come in the order of their passes. */
+  static List<List<Alteration>> of(List<Alteration> changes) {
+    List<Alteration> ofTypes =
+        changes.stream().filter(it -> it.pass() == Alteration.Pass.SET_TYPE).toList();
+    Set<String> read = onlyRead(ofTypes);
+    List<List<Alteration>> steps = new ArrayList<>();
+    List<List<Alteration>> later = new ArrayList<>();
+    for (Alteration change : changes) {
+      boolean isRead = change instanceof Alteration.DropColumn drop && read.contains(drop.column());
+      if (change.pass() == Alteration.Pass.DROP && !isRead) {
+        steps.add(List.of(change));
+      } else if (change.pass() != Alteration.Pass.SET_TYPE) {
+        later.add(List.of(change));
+      }
+    }
+    if (!ofTypes.isEmpty()) {
+      steps.add(ofTypes);
+    }
+    steps.addAll(later);
+    return steps;
+  }
+
+  /** The names in the USING clauses, less those of the columns that change their types. */
+  private static Set<String> onlyRead(List<Alteration> changes) {
+    Set<String> names = new HashSet<>();
+    Set<String> changed = new HashSet<>();
+    for (Alteration change : changes) {
+      if (change instanceof Alteration.SetType(String column, _, var using)) {
+        changed.add(column);
+        if (using != null) {
+          addNames(using.tokens(), names);
+        }
+      }
+    }
+    names.removeAll(changed);
+    return names;
+  }
+
+  private static void addNames(Tokens tokens, Set<String> names) {
+    while (!tokens.atEnd()) {
+      Token token = tokens.next();
+      if (token.isName()) {
+        names.add(token.text());
+      }
+    }
+  }
+}
