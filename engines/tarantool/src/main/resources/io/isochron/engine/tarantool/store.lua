@@ -7,6 +7,8 @@
 --
 -- A version ends at its key's next tuple. No request yields before it commits, so the mark that it
 -- reads is true of all else that it reads or writes.
+local fio, fun = require('fio'), require('fun')
+
 local VERSION = 1
 local AT_REST = ''
 local PIECE_BYTES = 500000 -- By default a server refuses a tuple of over 1 MB.
@@ -280,6 +282,38 @@ function writes.advance(progress, views)
   end
 end
 
+-- Under wal_mode = 'fsync' a server syncs only the logs that it has created itself. After a clean
+-- stop it goes on in the one that it finds, unsynced. That is among those of the first write here.
+local doubtful_logs
+
+local function sync_logs()
+  local folder, names = box.cfg.wal_dir, doubtful_logs
+  if not names then
+    names = fun.filter(function(name) return name:endswith('.xlog') end, assert(fio.listdir(folder))):totable()
+    table.sort(names)
+  end
+  local newest
+  for _, name in ipairs(names) do
+    local file, failure = fio.open(fio.pathjoin(folder, name))
+    if file then
+      local synced = file:fdatasync()
+      file:close()
+      assert(synced, 'it cannot sync its log')
+      newest = name
+    elseif fio.path.exists(fio.pathjoin(folder, name)) then -- Else a snapshot has replaced it.
+      error(failure)
+    end
+  end
+  doubtful_logs = {newest}
+end
+
+local function durably(succeeded, ...)
+  if succeeded then
+    sync_logs()
+  end
+  return succeeded, ...
+end
+
 local function reply(succeeded, ...)
   if succeeded then
     return 'OK', ...
@@ -297,5 +331,5 @@ return function(request, ...)
   if box.cfg.wal_mode ~= 'fsync' then
     return "it does not have wal_mode = 'fsync', so it cannot count as a disk"
   end
-  return reply(pcall(box.atomic, writes[request], ...))
+  return reply(durably(pcall(box.atomic, writes[request], ...)))
 end

@@ -145,6 +145,51 @@ class TarantoolContractTest extends ServerContract {
   }
 
   @Test
+  void whatAServerConfirmsAfterACleanRestartIsOnItsDisk() throws IOException {
+    try (TarantoolServer own = new TarantoolServer(0)) {
+      own.terminate();
+      own.start();
+      // Notes how much of a file each sync has covered.
+      own.run(
+          """
+          local fio = require('fio')
+          local open = fio.open
+          package.loaded.synced = {}
+          fio.open = function(path, ...)
+            local file = open(path, ...)
+            return setmetatable({}, {__index = function(_, name)
+              if name:endswith('sync') then
+                package.loaded.synced[fio.stat(path).inode] = fio.stat(path).size
+              end
+              return function(_, ...) return file[name](file, ...) end
+            end})
+          end
+          """);
+      String unsyncedBytes =
+          """
+          local fio, found = require('fio'), {}
+          for _, fd in ipairs(fio.listdir('/proc/self/fd')) do
+            local path = fio.readlink('/proc/self/fd/' .. fd) or ''
+            if path:endswith('.xlog') then
+              local flags = tonumber(io.open('/proc/self/fdinfo/' .. fd):read('*a'):match('flags:%s*(%d+)'), 8)
+              local stat = fio.stat(path)
+              local synced = bit.band(flags, fio.c.flag.O_SYNC) ~= 0 and stat.size or package.loaded.synced[stat.inode]
+              table.insert(found, stat.size - (synced or 0))
+            end
+          end
+          return found
+          """;
+      try (Engine engine = new ServerEngine(client(own.url(), "clean"), new SimDisk(0).mount());
+          Copy copy = engine.open(ID)) {
+        for (int round = 0; round < 2; round++) {
+          NumberedRows.apply(copy, NumberedRows.upserts(LongStream.range(0, 2000)));
+          assertThat(own.run(unsyncedBytes)).containsExactly("0");
+        }
+      }
+    }
+  }
+
+  @Test
   void aWrongPasswordAMissingRightAndAnOpenNetworkAreRefusedWithTheirCause() {
     try (Server stranger = client(url().replace("@", "x@"), "stranger")) {
       assertThatThrownBy(stranger::check).hasMessageContaining("Incorrect password");

@@ -87,6 +87,13 @@ public abstract class RealServer implements AutoCloseable {
     }
   }
 
+  /** Asks it to stop, as a service manager would, and waits for that. */
+  public final void terminate() {
+    Process running = requireNonNull(process);
+    running.destroy();
+    running.onExit().join();
+  }
+
   /** Returns once none of its processes runs, or is inside a system call. */
   public final void pause() throws IOException {
     signal("kill -STOP $p; while ps -o stat= -p $p | grep -qv '^[TtZX]'; do sleep 0.01; done");
