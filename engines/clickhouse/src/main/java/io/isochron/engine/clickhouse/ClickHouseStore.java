@@ -51,6 +51,9 @@ final class ClickHouseStore implements Store {
   /** Held from reading {@link #head} until the insert that replaces it is done. */
   private final ReentrantLock chain = new ReentrantLock();
 
+  /** Held from reading some changes until they are cancelled, so that none is cancelled twice. */
+  private final ReentrantLock cancelling = new ReentrantLock();
+
   /** What the server has, unless it has lost something. */
   private volatile Head head;
 
@@ -116,6 +119,7 @@ final class ClickHouseStore implements Store {
       changes("sys_from > " + previous).forEach(page -> cancel(page, Head::applying));
       insert(new Rows(head.layout()), Head::undone);
     }
+    reprint(wider);
     Layout layout = head.layout();
     if (wider.values().size() > layout.values().size()) {
       table.widen(wider.values().subList(layout.values().size(), wider.values().size()));
@@ -124,6 +128,34 @@ final class ClickHouseStore implements Store {
       table.retype(layout, wider);
       insert(new Rows(wider), last -> last.with(wider)); // Reads fail until the head has the types.
     }
+  }
+
+  /**
+   * Writes every change again if an array's text would mean other values under its wider type. The
+   * new text means the same under both, so reads go on meanwhile, and this may be cut off.
+   */
+  private void reprint(Layout wider) {
+    Layout old = head.layout();
+    UnaryOperator<Layout.Field> printed =
+        it -> WireType.textDependsOn(it.type()) ? wider.field(it.id()).orElseThrow() : it;
+    Layout next =
+        new Layout(
+            old.keys().stream().map(printed).toList(),
+            old.values().stream().map(printed).toList(),
+            old.restIds());
+    if (next.fields().equals(old.fields())) {
+      return;
+    }
+    insert(new Rows(old), Head::undone); // For an attempt that no change has had.
+    Pages all = changes("sys_from > 0", old.valueIds());
+    Locks.holding(cancelling, () -> all.forEach(page -> replace(page, next)));
+  }
+
+  private void replace(Batch changes, Layout layout) {
+    Rows rows = new Rows(layout);
+    rows.add(changes, -1);
+    rows.add(changes.with(Table.TRY, LongVector.filled(head.attempt(), changes.rows())), 1);
+    insert(rows, UnaryOperator.identity());
   }
 
   /** An insert into a table that was set back would break its chain, and so cost a rebuild. */
@@ -166,14 +198,13 @@ final class ClickHouseStore implements Store {
         });
   }
 
-  /** Changes without their values, for a write that rests on them. */
-  private Pages changes(String deltas) {
+  /** Changes with some of their values, for a write that rests on them. */
+  private Pages changes(String deltas, int... columns) {
     Mark needed = new Mark(head.mark().applied(), Long.MAX_VALUE);
     return new Pages(
         table,
         head,
-        new int[0],
-        KeyRange.ALL,
+        columns, KeyRange.ALL,
         Selection.of(deltas),
         seen -> seen.mark().require(needed));
   }
@@ -281,6 +312,8 @@ final class ClickHouseStore implements Store {
       purging = changes("sys_from <= " + floor);
       mergesLeft = MOST_MERGES;
     }
+    cancelling.lock();
+try {
     Batch page = purging.next();
     if (page != null) {
       Batch passed = ChangeLog.passedBy(floor, page);
@@ -289,6 +322,7 @@ final class ClickHouseStore implements Store {
       }
       return PURGE_GOES_ON;
     }
+} finally { cancelling.unlock(); }
     // The server might otherwise never merge a large part with the rows that cancel its own.
     if (head.mark().floor() > head.purged() && mergesLeft > 0 && table.keepsCancelled(floor)) {
       if (mergesLeft-- < MOST_MERGES) {
@@ -301,4 +335,6 @@ final class ClickHouseStore implements Store {
     insert(new Rows(head.layout()), last -> last.purging(floor, floor));
     return null;
   }
+
+  
 }

@@ -1,5 +1,6 @@
 package io.isochron.engine.clickhouse;
 
+import java.util.UUID;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
@@ -64,6 +65,12 @@ record WireType(String base, Form form, int width, boolean nullable, @Nullable D
       }
       default -> throw new IllegalArgumentException("no column has the type " + type);
     };
+  }
+
+  /** Whether a value of this type may be printed otherwise under a wider one. */
+  static boolean textDependsOn(DataType type) {
+    DataType.Kind kind = type.scalar().kind();
+    return type.isArray() && (kind == DataType.Kind.CHAR || kind == DataType.Kind.DOUBLE);
   }
 
   private static WireType number(String name, int width) {

@@ -1,5 +1,13 @@
 package io.isochron.engine.clickhouse;
 
+import io.isochron.core.batch.BytesVector;
+import java.util.ArrayList;
+import io.isochron.core.schema.DataType;
+import io.isochron.pgvalues.PortableText;
+import io.isochron.core.schema.Schema;
+import io.isochron.core.schema.Column;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -271,5 +279,62 @@ abstract class ClickHouseContract extends ServerContract {
       assertThat(tables.writer()).contains("d+raced");
       assertThat(tables.list()).isEmpty();
     }
+  }
+
+  @Test
+  void aWidenedArrayKeepsItsValuesAtEveryDelta() {
+    checkWidening(DataType.character(4).array(), DataType.TEXT.array(), "{HAM,NULL}");
+    checkWidening(DataType.REAL.array(), DataType.DOUBLE.array(), "{0.1}");
+  }
+
+  private void checkWidening(DataType narrow, DataType wide, String text) {
+    BytesVector value = new BytesVector(1);
+    PortableText.parse(narrow, BytesVector.of(text.getBytes(UTF_8)), value);
+    withEngine(
+        (engine, _) -> {
+          try (Copy copy = engine.open(ID)) {
+            applyValue(copy, narrow, 5000, value.get(0));
+            applyValue(copy, narrow, 100, value.get(0));
+            copy.apply(3, withFiller(narrow), NumberedRows.deletes(LongStream.range(0, 10)));
+            applyValue(copy, wide, 1, value.get(0));
+            assertThat(fillers(copy, 0)).hasSize(5101).containsOnly(value.get(0));
+            copy.dropHistory(4);
+            NumberedRows.settle(copy);
+            assertThat(fillers(copy, 4)).hasSize(4991).containsOnly(value.get(0));
+          }
+        });
+  }
+
+  private static Schema withFiller(DataType type) {
+    return NumberedRows.SCHEMA.withColumns(
+        List.of(
+            NumberedRows.SCHEMA.columns().getFirst(),
+            new Column(NumberedRows.FILLER, "filler", type, false, null)));
+  }
+
+  private static void applyValue(Copy copy, DataType type, int rows, byte[] value) {
+    copy.apply(
+        copy.applied() + 1,
+        withFiller(type),
+        NumberedRows.upserts(LongStream.range(0, rows))
+            .map(
+                batch -> {
+                  BytesVector values = new BytesVector(batch.rows());
+                  Collections.nCopies(batch.rows(), value).forEach(values::append);
+                  return batch.with(NumberedRows.FILLER, values);
+                }));
+  }
+
+  private static List<byte[]> fillers(Copy copy, long from) {
+    List<byte[]> found = new ArrayList<>();
+    try (BatchCursor versions = copy.scan(Scan.history(from, copy.applied(), NumberedRows.FILLER))) {
+      versions.forEach(
+          batch -> {
+            for (int row = 0; row < batch.rows(); row++) {
+              found.add(((BytesVector) batch.column(NumberedRows.FILLER)).get(row));
+            }
+          });
+    }
+    return found;
   }
 }
