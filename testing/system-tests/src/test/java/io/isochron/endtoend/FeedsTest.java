@@ -1,5 +1,8 @@
 package io.isochron.endtoend;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.LinkedHashMap;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -197,6 +200,87 @@ class FeedsTest extends OnCluster {
     assertThat(first.rows("SELECT note FROM rates ORDER BY id")).containsExactly("a", "b\nc", "f");
   }
 
+  /** The ingesting user cannot see the table of cards, whose rows its deletes take along. */
+  @ParameterizedTest
+  @CsvSource({"json,id", "csv,id", "json,code"})
+  void aDeltaOfManyRecordsHasTheEffectOfEachInTurn(String format, String referred) throws Exception {
+    String name = format + "_" + referred;
+    for (String table : List.of(name, name + "_alone")) {
+      first.run(
+          """
+          CREATE TABLE %1$s (id INT PRIMARY KEY, code INT UNIQUE, note TEXT,
+            parent INT REFERENCES %1$s (%2$s) ON DELETE CASCADE ON UPDATE CASCADE) WITH (shards = 1);
+          CREATE TABLE %1$s_cards (id INT PRIMARY KEY, owner INT REFERENCES %1$s ON DELETE CASCADE,
+            code INT REFERENCES %1$s (code) ON DELETE SET NULL ON UPDATE SET NULL) WITH (shards = 1);
+          INSERT INTO %1$s SELECT g, g, 'first', nullif(g / 8, 0) FROM generate_series(1, 40) g;
+          INSERT INTO %1$s_cards SELECT g, g, g FROM generate_series(1, 40) g
+          """
+              .formatted(table, referred));
+    }
+    Random random = new Random(Long.getLong("seed", 1));
+    List<String> records = new ArrayList<>();
+    while (records.size() < 120) {
+      int id = 1 + random.nextInt(40);
+      Map<String, Integer> values = new LinkedHashMap<>(Map.of("id", id));
+      values.put("code", id + 40 * random.nextInt(2));
+      values.put("note", records.size());
+      values.put("parent", 1 + random.nextInt(40));
+      values.keySet().removeIf(it -> format.equals("json") && !it.equals("id") && random.nextInt(3) == 0);
+      values.put("sys_op", random.nextInt(15) == 0 ? 1 : 0);
+      String csv = values.values().stream().map(String::valueOf).collect(Collectors.joining(","));
+      try {
+        first.copyIn("%s_alone (%s)".formatted(name, String.join(",", values.keySet())), csv + "\n");
+        records.add(
+            format.equals("csv") ? csv : values.toString().replaceAll("(\\w+)=", "\"$1\":"));
+      } catch (SQLException refused) {
+        assertThat(refused.getSQLState()).startsWith("23");
+      }
+    }
+    produce(name, 0, records);
+    first.run(
+        "CREATE USER %s PASSWORD 'x'".formatted(name),
+        "GRANT SELECT, INSERT, UPDATE, DELETE ON %s TO %1$s".formatted(name));
+    String ingest =
+        "ingest %s --from kafka:/%1$s --once --interval 1min --format %s%s"
+            .formatted(name, format, format.equals("csv") ? " --columns id,code,note,parent,sys_op" : "");
+    ProcessBuilder asUser = Run.builder(folder, cluster.folder().toString(), words(ingest));
+    asUser.command().subList(asUser.command().indexOf("--dir"), asUser.command().size()).clear();
+    String port = String.valueOf(cluster.connection().gateways().getFirst().port());
+    asUser.environment().putAll(Map.of("PGHOST", "127.0.0.1", "PGPORT", port, "PGUSER", name, "PGPASSWORD", "x"));
+    Run.of(asUser).succeeded();
+    assertThat(first.rows("SELECT user_name FROM sys.deltas ORDER BY delta DESC LIMIT 1")).containsExactly(name);
+    for (String query : List.of("SELECT * FROM %s ORDER BY id", "SELECT * FROM %s_cards ORDER BY id")) {
+      assertThat(first.rows(query.formatted(name)))
+          .isNotEmpty()
+          .isEqualTo(first.rows(query.formatted(name + "_alone")));
+    }
+  }
+
+  @Test
+  void recordsKeepTheirOrderWhenTheTableGetsAKeyAndAsTheyTakeNumbers() throws Exception {
+    first.run("CREATE TABLE steps (id INT NOT NULL, step TEXT, note TEXT, n SERIAL) WITH (shards = 1)");
+    produce("steps", 0, List.of("{\"id\":1}", "{\"id\":2,\"note\":\"x\"}", "{\"id\":3}"));
+    Process ingest = start("ingest steps --from kafka:/steps --interval 1min --max-records 3");
+    awaitRows(ingest, "steps", 3);
+    assertThat(first.rows("SELECT id FROM steps ORDER BY n")).containsExactly("1", "2", "3");
+    first.run("ALTER TABLE steps ADD PRIMARY KEY (id)");
+    produce(
+        "steps",
+        0,
+        Stream.of("'ordered'", "'shipped','note':'x'", "'delivered'")
+            .map(it -> "{'id':4,'n':4,'step':%s}".formatted(it).replace('\'', '"'))
+            .toList());
+    awaitRows(ingest, "steps", 4);
+    assertThat(first.rows("SELECT step FROM steps WHERE id = 4")).containsExactly("delivered");
+  }
+
+  private void awaitRows(Process ingest, String table, int rows) throws Exception {
+    while (first.number("SELECT count(*) FROM " + table) < rows) {
+      requireAlive(ingest);
+      Thread.sleep(20);
+    }
+  }
+
   /** The table has no key, so a record that was applied twice would show. */
   @Test
   void twoInstancesThatAreKilledNeitherRepeatNorSkipARecord() throws Exception {
@@ -213,10 +297,7 @@ class FeedsTest extends OnCluster {
     Process steady = start(ingest);
     for (int rows : List.of(1000, 4000, 7000)) {
       Process brief = start(ingest);
-      while (first.number("SELECT count(*) FROM scans") < rows) {
-        requireAlive(brief);
-        Thread.sleep(20);
-      }
+      awaitRows(brief, "scans", rows);
       kill(brief);
     }
     first.run("SET lock_timeout = '2min'", "ALTER TABLE scans ALTER n TYPE TEXT");

@@ -1,5 +1,6 @@
 package io.isochron.gateway.read;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Access;
@@ -68,10 +69,18 @@ record CatalogRows(CatalogObjects objects) {
   }
 
   Stream<List<@Nullable Object>> relations() {
-    return objects.all().map(this::relation);
+    Set<Integer> joined = new HashSet<>();
+    for (Table table : objects.state().tables().values()) {
+      for (Constraint.ForeignKey key : table.schema().constraints(Constraint.ForeignKey.class)) {
+        if (table.droppedAt() == 0) {
+          joined.addAll(List.of(table.id(), key.parent()));
+        }
+      }
+    }
+    return objects.all().map(it -> relation(it, joined));
   }
 
-  private List<@Nullable Object> relation(CatalogRelation it) {
+  private List<@Nullable Object> relation(CatalogRelation it, Set<Integer> joinedByKeys) {
     Table table = it.source() instanceof CatalogRelation.OfTable source ? source.table() : null;
     List<Constraint> rules = table == null ? List.of() : table.schema().constraints();
     Map<String, List<Right>> given = given(it.kind().equals("i") ? null : it.thing());
@@ -88,6 +97,7 @@ record CatalogRows(CatalogObjects objects) {
             ? null
             : Privileges.list(it.kind().equals("S") ? "s" : "r", objects.owner(it), true, given),
         table != null && !objects.indexesOf(table.id()).isEmpty(),
+table != null && joinedByKeys.contains(table.id()),
         rules.stream().filter(Constraint.Check.class::isInstance).count());
   }
 

@@ -6,7 +6,7 @@ create view pg_catalog.pg_namespace as
   select 2615::oid as tableoid, oid, name as nspname, owner as nspowner, acl::text[] as nspacl
   from pg_catalog.isochron_schemas;
 
--- Clients look for foreign keys only where relhastriggers is set, and it may be set in vain.
+-- relhastriggers is set at both ends of a foreign key, even where the user cannot see the other end.
 create view pg_catalog.pg_class as
   select 1259::oid as tableoid, oid, name as relname, schema as relnamespace, 0::oid as reltype,
     0::oid as reloftype, owner as relowner,
@@ -15,7 +15,7 @@ create view pg_catalog.pg_class as
     0::oid as reltoastrelid, has_index as relhasindex, false as relisshared,
     case when left(schema_name, 8) = 'pg_temp_' then 't' else 'p' end as relpersistence,
     kind as relkind, width::int2 as relnatts, checks::int2 as relchecks, kind in ('v', 'm') as relhasrules,
-    kind = 'r' as relhastriggers, false as relhassubclass, false as relrowsecurity,
+    has_foreign_keys as relhastriggers, false as relhassubclass, false as relrowsecurity,
     false as relforcerowsecurity, true as relispopulated,
     case when kind in ('r', 'm') then 'd' else 'n' end as relreplident, false as relispartition,
     0::oid as relrewrite, 0::oid as relfrozenxid, 0::oid as relminmxid, acl::text[] as relacl,

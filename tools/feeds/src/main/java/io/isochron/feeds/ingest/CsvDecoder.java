@@ -1,5 +1,7 @@
 package io.isochron.feeds.ingest;
 
+import io.isochron.core.bytes.ByteSink;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.client.Sql;
@@ -13,17 +15,21 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 final class CsvDecoder implements Decoder {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
-  private final String columns;
+  private final TargetTable table;
+ private final LineBuilder keys;
+ private final List<String> names;
+ private final String columns;
   private final boolean hasSeveralColumns;
 
   CsvDecoder(TargetTable table, List<String> named) {
-    hasSeveralColumns = (named.isEmpty() ? table.columns() : named).size() > 1;
-    columns =
-        Sql.identifiers(
-                named.isEmpty()
-                    ? table.columns().stream().map(Field::name).toList()
-                    : named.stream().map(Sql::name).toList())
-            .intern();
+    names =
+        named.isEmpty()
+            ? table.columns().stream().map(Field::name).toList()
+            : named.stream().map(Sql::name).toList();
+    hasSeveralColumns = names.size() > 1;
+    columns = Sql.identifiers(names).intern();
+    this.table = table;
+    keys = new LineBuilder(table, true);
   }
 
   @Override
@@ -56,11 +62,45 @@ final class CsvDecoder implements Decoder {
     if (size == 0 || csv[size - 1] != '\n') {
       csv[size++] = '\n';
     }
-    return new Line(
-        record.partition(),
-        record.offset(),
-        columns,
-        size == csv.length ? csv : Arrays.copyOf(csv, size),
-        0);
+    return line(record, size == csv.length ? csv : Arrays.copyOf(csv, size));
+  }
+
+  /** All lines have the same columns, so only in a table with ties does it matter what each does. */
+  private Line line(ConsumerRecord<?, ?> record, byte[] csv) {
+    List<String> fields = table.ties() == RowTies.NONE ? List.of() : fields(csv);
+    if (fields.size() != names.size()) {
+      return new Line(record.partition(), record.offset(), columns, csv, 0, Line.Effect.ANY);
+    }
+    keys.begin();
+    for (int place = 0; place < names.size(); place++) {
+      if (table.key().contains(names.get(place)) && !fields.get(place).isEmpty()) {
+        keys.set(keys.column(names.get(place)), fields.get(place));
+      }
+    }
+    int operation = names.indexOf("sys_op");
+    Line.Effect effect =
+        switch (operation < 0 ? "0" : fields.get(operation)) {
+          case "0", "" -> Line.Effect.UPSERT;
+          case "1" -> Line.Effect.DELETE;
+          default -> Line.Effect.ANY;
+        };
+    return new Line(record.partition(), record.offset(), columns, csv, keys.keyHash(record), effect);
+  }
+
+  /** Those of all its lines, unquoted. */
+  private static List<String> fields(byte[] csv) {
+    List<String> fields = new ArrayList<>();
+    ByteSink field = new ByteSink();
+    boolean quoted = false;
+    for (int at = 0; at < csv.length; at++) {
+      quoted ^= csv[at] == '"';
+      if (!quoted && (csv[at] == ',' || csv[at] == '\n')) {
+        fields.add(new String(field.array(), 0, field.size(), UTF_8));
+        field.truncate(0);
+      } else if (csv[at] != '"' || quoted && at > 0 && csv[at - 1] == '"') {
+        field.writeByte(csv[at]);
+      }
+    }
+    return fields;
   }
 }

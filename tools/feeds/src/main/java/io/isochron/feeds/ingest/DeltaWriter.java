@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 final class DeltaWriter {
   private static final int BLOCK_BYTES = 256 << 10;
 
+/** A delta holds its table for as long as its statements take. */
+private static final int MOST_STATEMENTS = 1000;
+
   /** How a write ended. Whatever it is, the stored offsets agree with the rows. */
   sealed interface Outcome {
     record Saved() implements Outcome {}
@@ -61,7 +64,10 @@ final class DeltaWriter {
       return new Outcome.Saved();
     }
     Offsets next = offsets.get(series).after(lines);
-    List<List<Line>> runs = Line.runs(lines);
+    List<List<Line>> runs = table.ties().runs(lines);
+    if (runs.size() > MOST_STATEMENTS) {
+      return writeInHalves(series, lines);
+    }
     try {
       Outcome outcome = link.retrying(connection -> commit(connection, next, runs));
       offsets.set(series, next);
@@ -83,11 +89,15 @@ final class DeltaWriter {
         return new Outcome.Refused(
             new BadRecord(line.partition(), line.offset(), state, column + Sql.message(e)));
       }
-      Outcome first = write(series, lines.subList(0, lines.size() / 2));
-      return first instanceof Outcome.Saved
-          ? write(series, lines.subList(lines.size() / 2, lines.size()))
-          : first;
+      return writeInHalves(series, lines);
     }
+  }
+
+  private Outcome writeInHalves(int series, List<Line> lines) throws SQLException {
+    Outcome first = write(series, lines.subList(0, lines.size() / 2));
+    return first instanceof Outcome.Saved
+        ? write(series, lines.subList(lines.size() / 2, lines.size()))
+        : first;
   }
 
   private boolean isTaken(Offsets next) throws SQLException {

@@ -51,6 +51,7 @@ final class LineBuilder {
   private final boolean ignoresUnknown;
   private final Map<String, Integer> places = new HashMap<>();
   private final BitSet key = new BitSet();
+ private final int[] numbered;
   private final List<KeyColumn> hashed = new ArrayList<>();
   private final Map<BitSet, String> lists = new HashMap<>();
   private final BitSet given = new BitSet();
@@ -79,6 +80,7 @@ final class LineBuilder {
                 field.type().newVector(1)));
       }
     }
+ numbered = IntStream.range(0, starts.length).filter(it -> table.numbered().contains(field(it).name())).toArray();
   }
 
   void begin() {
@@ -185,7 +187,17 @@ final class LineBuilder {
         record.offset(),
         columnList(),
         csv.toArray(),
-        hasKey() ? keyHash() : record.offset());
+        keyHash(record),
+        deletes ? Line.Effect.DELETE : takesNumber() ? Line.Effect.NUMBERED : Line.Effect.UPSERT);
+  }
+
+  private boolean takesNumber() {
+    for (int column : numbered) {
+      if (!given.get(column)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A delete names every column, so that it shares a COPY with whole rows. */
@@ -236,8 +248,7 @@ final class LineBuilder {
     return list;
   }
 
-  private long keyHash() {
-    long hash = 0;
+  long keyHash(ConsumerRecord<?, ?> record) { long hash = hasKey() ? 0 : record.offset();
     for (KeyColumn each : hashed) {
       if (given.get(each.column) && starts[each.column] >= 0) {
         each.parsed.truncate(0);

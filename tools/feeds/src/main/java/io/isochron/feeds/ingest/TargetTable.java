@@ -11,29 +11,32 @@ import java.util.List;
  *
  * @param origin tells it from any other of its name, and outlasts a rebuild
  * @param key the names of its key's columns; none if it has no key
+ * @param numbered the names of the columns whose defaults come from sequences
  */
-record TargetTable(String sqlName, String origin, List<Field> columns, List<String> key) {
+record TargetTable(String sqlName, String origin, List<Field> columns, List<String> key, List<String> numbered, RowTies ties) {
   static TargetTable describe(WireConnection connection, String sqlName) throws SQLException {
     return new TargetTable(
         sqlName,
-        origin(connection, sqlName),
-        connection.describe("SELECT * FROM " + sqlName),
+        connection.run("SELECT table_origin(" + Sql.literal(sqlName) + ")").getFirst(), connection.describe("SELECT * FROM " + sqlName),
         connection.run(
             """
             SELECT a.attname FROM pg_index i
             JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = ANY (i.indkey)
             WHERE i.indisprimary AND i.indrelid = %s::regclass ORDER BY a.attnum
             """
-                .formatted(Sql.literal(sqlName))));
+                .formatted(Sql.literal(sqlName))),
+        connection.run(
+            """
+            SELECT attname FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+            WHERE attrelid = %s::regclass AND (attidentity <> '' OR pg_get_expr(adbin, adrelid) LIKE '%%nextval(%%')
+            ORDER BY attnum
+            """
+                .formatted(Sql.literal(sqlName))),
+        RowTies.of(connection, sqlName));
   }
 
-  private static String origin(WireConnection connection, String sqlName) throws SQLException {
-    return connection.run("SELECT table_origin(" + Sql.literal(sqlName) + ")").getFirst();
-  }
-
-  /** Whether its name still means this table, with these columns. */
+  /** Whether its name still means this table, with these columns and keys. */
   boolean isCurrent(WireConnection connection) throws SQLException {
-    return origin.equals(origin(connection, sqlName))
-        && columns.equals(connection.describe("SELECT * FROM " + sqlName));
+    return equals(describe(connection, sqlName));
   }
 }

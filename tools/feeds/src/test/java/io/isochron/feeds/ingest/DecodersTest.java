@@ -27,7 +27,7 @@ class DecodersTest {
               new Field("at", DataType.TIMESTAMP),
               new Field("doc", DataType.JSONB),
               new Field("tags", DataType.TEXT.array())),
-          List.of("id"));
+          List.of("id"), List.of(), RowTies.NONE);
 
   private final Decoder json = new JsonDecoder(new LineBuilder(TABLE, false));
   private final Decoder debezium = new DebeziumDecoder(new LineBuilder(TABLE, false), null);
@@ -102,7 +102,7 @@ class DecodersTest {
                   "{'id':%s,'%s':%d}".formatted(id, random.nextBoolean() ? "note" : "charge", i))
               .lines());
     }
-    List<List<Line>> runs = Line.runs(lines);
+    List<List<Line>> runs = RowTies.NONE.runs(lines);
     assertThat(runs).hasSizeLessThan(40);
     assertThat(byKey(runs.stream().flatMap(List::stream))).isEqualTo(byKey(lines.stream()));
   }
