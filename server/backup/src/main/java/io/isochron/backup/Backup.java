@@ -13,6 +13,7 @@ import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
@@ -55,7 +56,8 @@ import org.slf4j.LoggerFactory;
  * Copies a running cluster as of one state of its catalog. Reads at that state's delta give the
  * same versions whatever is written or archived later. Only a rising floor takes any away, so each
  * table's floor in the backup is the highest that its reads met. Cold snapshots are left out, since
- * a restored cluster makes them again.
+ * a restored cluster makes them again. So are the rows of temporary tables, which only their
+ * sessions can read. No backup is sealed, or returned, before it has been read back.
  */
 public final class Backup {
   private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
@@ -159,6 +161,7 @@ public final class Backup {
     if (start == null) {
       Contents finished = place.contents();
       requireSameCluster(finished.state(), now);
+      readBack(operator, place, finished);
       place.tidy(finished);
       return finished;
     }
@@ -173,7 +176,7 @@ public final class Backup {
         || !backup.lastDelta().equals(start.lastDelta())) {
       throw cannotResume("this cluster's history is no longer the one that it began with");
     }
-    state.tables().values().forEach(backup::requireRetained);
+    copied(state).forEach(backup::requireRetained);
     try (var _ = new Pin(operator, state)) {
       onBegun.accept(state);
       return backup.run();
@@ -245,7 +248,7 @@ public final class Backup {
                             wanted -> calls.call(member, BackupMethods.MORE_STATE, wanted))));
   }
 
-  private static List<Node> members(Map<String, Node> nodes) {
+  static List<Node> members(Map<String, Node> nodes) {
     return nodes.values().stream().filter(node -> node.role().equals(Node.CATALOG)).toList();
   }
 
@@ -259,8 +262,8 @@ public final class Backup {
       long from = after;
       tasks.add(() -> copyEvents(from));
     }
-    for (Table table : state.tables().values()) {
-      floors.put(table.id(), table.floor());
+    state.tables().forEach((id, table) -> floors.put(id, table.floor()));
+    for (Table table : copied(state)) {
       for (int number = 0; number < table.shardCount(); number++) {
         CopyId shard = new CopyId(table.id(), number);
         if (table.shards().get(number).lastChange() > 0) {
@@ -279,6 +282,17 @@ public final class Backup {
     state.tables().forEach((id, table) -> tables.put(id, versions(table)));
     Contents contents =
         new Contents(state, List.copyOf(deltas.values()), tables, List.copyOf(events.values()));
+    try {
+      readBack(calls.operator(), place, contents);
+    } catch (IsochronException e) {
+      // A run that finishes first deletes the other's files.
+      if (!place.isSealed()) {
+        if (e.state() == SqlState.DAMAGED) {
+          place.deletePages();
+        }
+        throw e;
+      }
+    }
     inTurn(run -> place.tryToSeal(contents, run));
     Contents sealed = place.contents();
     place.tidy(sealed);
@@ -287,6 +301,18 @@ public final class Backup {
       throw SqlState.OBJECT_IN_USE.error("another backup was finished in the same place first");
     }
     return sealed;
+  }
+
+  private static void readBack(Operator operator, BackupLocation place, Contents contents) {
+    operator.progress().tell("reading the backup back");
+    place.verify(contents);
+  }
+
+  /** The tables whose rows a backup of a state holds. */
+  static List<Table> copied(CatalogState state) {
+    return state.tables().values().stream()
+        .filter(it -> !Namespace.isTemporary(it.name()))
+        .toList();
   }
 
   private long deltaCount() {

@@ -219,6 +219,11 @@ public final class BackupLocation {
     return notes(RECEIPTS).stream().map(note -> value(note, Receipts.Page.class)).toList();
   }
 
+  /** Has the next run copy everything again. */
+  void deletePages() {
+    notes(RECEIPTS).forEach(note -> delete(note.name()));
+  }
+
   private Blob putNote(String what, byte[] bytes) {
     return putBlob("%s-%s-%016x".formatted(what, bytes.length, Hash.of(bytes)), bytes);
   }
@@ -341,6 +346,15 @@ public final class BackupLocation {
     ByteSource in = payload(seal);
     return Codec.of(Contents.class)
         .read(payload(read(new Blob(CONTENTS, in.readInt(), in.readLong()))));
+  }
+
+  /** Reads every file that these contents list, and fails if any is missing or damaged. */
+  void verify(Contents contents) {
+    contents.deltas().parallelStream().forEach(this::deltas);
+    contents.events().parallelStream().forEach(this::events);
+    contents.parquetFiles().toList().parallelStream().forEach(this::read);
+    contents.listings().toList().parallelStream()
+        .forEach(listing -> filesIn(listing).forEach(this::read));
   }
 
   Blob putChanges(String name, Increment.Changes changes) {

@@ -72,7 +72,7 @@ public final class IncrementalBackup {
     }
   }
 
-  /** Even the end of a temporary table can keep a whole backup from resuming. */
+  /** A purge or a truncation can keep a whole backup from resuming. */
   private Result beginOrResume(BackupLocation place, int nextChain) {
     Receipts.Start start = place.start().orElse(null);
     try {
@@ -115,9 +115,7 @@ public final class IncrementalBackup {
 
   private Result begin(BackupLocation place) {
     boolean resumes = place.start().isPresent();
-    Backup.resume(operator, place, state -> holdHistory(state, state.lastDelta()));
-    listener.accept("reading the backup back");
-    Contents whole = Restore.verify(place);
+    Contents whole = Backup.resume(operator, place, state -> holdHistory(state, state.lastDelta()));
     if (!resumes) {
       return new Result(whole.describe(), whole.state().lastDelta());
     }

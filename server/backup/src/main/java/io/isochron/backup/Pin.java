@@ -2,6 +2,7 @@ package io.isochron.backup;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
 import io.isochron.client.Operator;
 import io.isochron.client.OperatorMethods;
@@ -46,7 +47,7 @@ final class Pin implements AutoCloseable {
 
   private String create() {
     String name = "backup-" + UUID.randomUUID();
-    List<Integer> tables = List.copyOf(state.tables().keySet());
+    List<Integer> tables = Backup.copied(state).stream().map(Table::id).toList();
     operator.ask(
         OperatorMethods.SUBMIT, new Command.CreateTag(name, state.lastDelta(), tables, OWNER));
     return name;

@@ -11,6 +11,8 @@ import io.isochron.catalog.raft.CatalogAdmin;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.DeltaGaps;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.client.Operator;
@@ -112,11 +114,7 @@ public final class Restore {
   /** Reads a whole backup back, and fails if any of it is missing or damaged. */
   public static Contents verify(BackupLocation place) {
     Contents contents = place.contents();
-    contents.deltas().parallelStream().forEach(place::deltas);
-    contents.events().parallelStream().forEach(place::events);
-    contents.parquetFiles().toList().parallelStream().forEach(place::read);
-    contents.listings().toList().parallelStream()
-        .forEach(listing -> place.filesIn(listing).forEach(place::read));
+    place.verify(contents);
     return contents;
   }
 
@@ -164,7 +162,7 @@ public final class Restore {
       if (e.state() == SqlState.DUPLICATE_OBJECT && formation.hasBegun()) {
         calls.awaitCatalog();
         CatalogState formed = Backup.latest(calls);
-        if (formation.isOf(formed.clusterId(), contents.state()) && !isWrittenTo(formed)) {
+        if (formation.isOf(formed.clusterId(), contents.state()) && !isWrittenTo(calls, formed)) {
           return formed.clusterId();
         }
       }
@@ -197,10 +195,26 @@ public final class Restore {
   }
 
   /** A cluster whose numbers are yet to jump has had no write, whichever delta it is at. */
-  private boolean isWrittenTo(CatalogState formed) {
+  private boolean isWrittenTo(RetryingCalls calls, CatalogState formed) {
     return formed.site().takesWrites()
-        && formed.lastDelta() != Math.max(state.lastDelta(), replayedTo)
-        && formed.nextDelta() == formed.lastDelta() + 1;
+        && formed.nextDelta() == formed.lastDelta() + 1
+        && !standsAt(calls, formed, Math.max(state.lastDelta(), replayedTo));
+  }
+
+  /** Whether a cluster has a delta, and has since only dropped the backup's temporary things. */
+  static boolean standsAt(RetryingCalls calls, CatalogState formed, long delta) {
+    for (long seen = delta; seen < formed.lastDelta(); ) {
+      List<DeltaRecord> later =
+          calls.ask(Backup.members(formed.nodes()), BackupMethods.DELTAS, seen).deltas();
+      for (DeltaRecord next : later) {
+        if (DeltaRecord.WRITE.equals(next.kind())
+            || !next.tables().stream().allMatch(Namespace::isTemporary)) {
+          return false;
+        }
+        seen = next.delta();
+      }
+    }
+    return delta <= formed.lastDelta();
   }
 
   private void handOverHistory(CatalogAdmin admin, Scheduler scheduler) {

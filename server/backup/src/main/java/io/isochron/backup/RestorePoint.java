@@ -204,11 +204,11 @@ public final class RestorePoint {
       calls.awaitCatalog();
       CatalogState state = Backup.latest(calls);
       Site.Upstream upstream = state.site().upstream();
-      // It may have gone on by itself, to drop the backup's temporary tables.
+      // It takes writes, and may have gone on.
       if (upstream == null && state.clusterId().equals(ownCluster)) {
         return;
       }
-      if (upstream == null ? state.lastDelta() != delta : state.lastDelta() > delta) {
+      if (upstream == null ? !Restore.standsAt(calls, state, delta) : state.lastDelta() > delta) {
         throw SqlState.BAD_CONFIGURATION.error(
             "an earlier run has restored this cluster to delta %d; restore delta %d into new folders"
                 .formatted(state.lastDelta(), delta));

@@ -16,6 +16,11 @@ public final class ProgressLines {
     this.listener = listener;
   }
 
+  /** A line that is always worth telling. */
+  public void tell(String line) {
+    listener.accept(line);
+  }
+
   /** Works the line out only when one is due. Thread-safe. */
   public synchronized void offer(Supplier<String> line) {
     if (System.nanoTime() - due >= 0) {

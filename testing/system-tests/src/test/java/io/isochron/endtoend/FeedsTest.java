@@ -1,8 +1,5 @@
 package io.isochron.endtoend;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.LinkedHashMap;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +21,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -43,6 +41,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The commands {@code follow} and {@code ingest}, with a real broker. */
 class FeedsTest extends OnCluster {
@@ -203,7 +203,8 @@ class FeedsTest extends OnCluster {
   /** The ingesting user cannot see the table of cards, whose rows its deletes take along. */
   @ParameterizedTest
   @CsvSource({"json,id", "csv,id", "json,code"})
-  void aDeltaOfManyRecordsHasTheEffectOfEachInTurn(String format, String referred) throws Exception {
+  void aDeltaOfManyRecordsHasTheEffectOfEachInTurn(String format, String referred)
+      throws Exception {
     String name = format + "_" + referred;
     for (String table : List.of(name, name + "_alone")) {
       first.run(
@@ -225,11 +226,14 @@ class FeedsTest extends OnCluster {
       values.put("code", id + 40 * random.nextInt(2));
       values.put("note", records.size());
       values.put("parent", 1 + random.nextInt(40));
-      values.keySet().removeIf(it -> format.equals("json") && !it.equals("id") && random.nextInt(3) == 0);
+      values
+          .keySet()
+          .removeIf(it -> format.equals("json") && !it.equals("id") && random.nextInt(3) == 0);
       values.put("sys_op", random.nextInt(15) == 0 ? 1 : 0);
       String csv = values.values().stream().map(String::valueOf).collect(Collectors.joining(","));
       try {
-        first.copyIn("%s_alone (%s)".formatted(name, String.join(",", values.keySet())), csv + "\n");
+        first.copyIn(
+            "%s_alone (%s)".formatted(name, String.join(",", values.keySet())), csv + "\n");
         records.add(
             format.equals("csv") ? csv : values.toString().replaceAll("(\\w+)=", "\"$1\":"));
       } catch (SQLException refused) {
@@ -242,14 +246,19 @@ class FeedsTest extends OnCluster {
         "GRANT SELECT, INSERT, UPDATE, DELETE ON %s TO %1$s".formatted(name));
     String ingest =
         "ingest %s --from kafka:/%1$s --once --interval 1min --format %s%s"
-            .formatted(name, format, format.equals("csv") ? " --columns id,code,note,parent,sys_op" : "");
+            .formatted(
+                name, format, format.equals("csv") ? " --columns id,code,note,parent,sys_op" : "");
     ProcessBuilder asUser = Run.builder(folder, cluster.folder().toString(), words(ingest));
     asUser.command().subList(asUser.command().indexOf("--dir"), asUser.command().size()).clear();
     String port = String.valueOf(cluster.connection().gateways().getFirst().port());
-    asUser.environment().putAll(Map.of("PGHOST", "127.0.0.1", "PGPORT", port, "PGUSER", name, "PGPASSWORD", "x"));
+    asUser
+        .environment()
+        .putAll(Map.of("PGHOST", "127.0.0.1", "PGPORT", port, "PGUSER", name, "PGPASSWORD", "x"));
     Run.of(asUser).succeeded();
-    assertThat(first.rows("SELECT user_name FROM sys.deltas ORDER BY delta DESC LIMIT 1")).containsExactly(name);
-    for (String query : List.of("SELECT * FROM %s ORDER BY id", "SELECT * FROM %s_cards ORDER BY id")) {
+    assertThat(first.rows("SELECT user_name FROM sys.deltas ORDER BY delta DESC LIMIT 1"))
+        .containsExactly(name);
+    for (String query :
+        List.of("SELECT * FROM %s ORDER BY id", "SELECT * FROM %s_cards ORDER BY id")) {
       assertThat(first.rows(query.formatted(name)))
           .isNotEmpty()
           .isEqualTo(first.rows(query.formatted(name + "_alone")));
@@ -258,7 +267,8 @@ class FeedsTest extends OnCluster {
 
   @Test
   void recordsKeepTheirOrderWhenTheTableGetsAKeyAndAsTheyTakeNumbers() throws Exception {
-    first.run("CREATE TABLE steps (id INT NOT NULL, step TEXT, note TEXT, n SERIAL) WITH (shards = 1)");
+    first.run(
+        "CREATE TABLE steps (id INT NOT NULL, step TEXT, note TEXT, n SERIAL) WITH (shards = 1)");
     produce("steps", 0, List.of("{\"id\":1}", "{\"id\":2,\"note\":\"x\"}", "{\"id\":3}"));
     Process ingest = start("ingest steps --from kafka:/steps --interval 1min --max-records 3");
     awaitRows(ingest, "steps", 3);

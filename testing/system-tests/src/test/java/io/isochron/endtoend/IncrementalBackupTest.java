@@ -24,6 +24,7 @@ import io.isochron.core.run.Done;
 import io.isochron.testkit.tools.S3Server;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,38 @@ class IncrementalBackupTest extends OnCluster {
 
   private static BackupLocation place(Path folder) {
     return BackupLocation.of(folder.toString(), Map.of());
+  }
+
+  /** A place that shows the name and the bytes of each file before it stores them. */
+  private static BackupLocation watched(Path folder, BiConsumer<String, byte[]> beforePut) {
+    ColdStore store = FolderStore.at(folder, CatalogState.UNFORMED.clusterId());
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("put")) {
+            arguments[1] = ((byte[]) arguments[1]).clone();
+            beforePut.accept((String) arguments[0], (byte[]) arguments[1]);
+          }
+          try {
+            return method.invoke(store, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    return new BackupLocation(
+        "the mount",
+        (ColdStore)
+            Proxy.newProxyInstance(
+                ColdStore.class.getClassLoader(), new Class<?>[] {ColdStore.class}, handler));
+  }
+
+  private static BackupLocation failingAt(Path folder, String prefix) {
+    return watched(
+        folder,
+        (name, _) -> {
+          if (name.startsWith(prefix)) {
+            throw SqlState.IO_ERROR.error("the mount is away");
+          }
+        });
   }
 
   private long backUp(BackupLocation place) {
@@ -248,19 +282,7 @@ class IncrementalBackupTest extends OnCluster {
     first.copyIn("large", csv.toString());
     long loaded = first.commit();
 
-    ColdStore store = FolderStore.at(folder, CatalogState.UNFORMED.clusterId());
-    InvocationHandler failing =
-        (_, method, arguments) -> {
-          if (method.getName().equals("put") && arguments[0].toString().startsWith("increment")) {
-            throw SqlState.IO_ERROR.error("the mount is away");
-          }
-          return method.invoke(store, arguments);
-        };
-    var mount =
-        (ColdStore)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {ColdStore.class}, failing);
-    assertThatThrownBy(() -> backUp(new BackupLocation("the mount", mount)))
+    assertThatThrownBy(() -> backUp(failingAt(folder, "increment")))
         .hasMessageContaining("is away");
     List<Path> leftovers = files(folder, "changes");
     assertThat(leftovers).isNotEmpty();
@@ -332,6 +354,9 @@ class IncrementalBackupTest extends OnCluster {
         Thread.sleep(100);
       }
       assertThatCode(() -> point.finish(operator, told::add)).doesNotThrowAnyException();
+      // That run was cut off just before its end.
+      assertThat(Run.of(folder, "copy", "restore", "--from", "place").succeeded())
+          .endsWith("\ndelta " + delta);
     } finally {
       restored.down();
     }
@@ -487,5 +512,37 @@ class IncrementalBackupTest extends OnCluster {
             copy.refusal("72000", "PEEK CONSUMER billing AFTER DELTA " + (later + 1));
           });
     }
+  }
+
+  @Test
+  void aBackupThatDoesNotReadBackIsNotFinishedAndTheNextRunMendsIt(@TempDir Path folder)
+      throws Exception {
+    fill("spoilt", 0);
+    ConfigFile source = ConfigFile.in(cluster.folder());
+    BackupLocation faulty =
+        watched(
+            folder,
+            (name, bytes) -> {
+              if (name.endsWith(".parquet")) {
+                bytes[10] ^= 1;
+              }
+            });
+    assertThatThrownBy(() -> Backup.resume(source, faulty)).hasMessageContaining("is damaged");
+    assertThat(folder.resolve("seal")).doesNotExist();
+    long delta = Backup.resume(source, place(folder)).state().lastDelta();
+    assertThat(RestorePoint.latestIn(place(folder)).delta()).isEqualTo(delta);
+  }
+
+  @Test
+  void theEndOfATemporaryTableDisturbsNoBackup(@TempDir Path folder) throws Exception {
+    first.run("CREATE TEMP TABLE brief_job (id INTEGER PRIMARY KEY, note TEXT) WITH (shards = 1)");
+    long delta = first.commit("INSERT INTO brief_job VALUES (1)");
+    ConfigFile source = ConfigFile.in(cluster.folder());
+    assertThatThrownBy(() -> Backup.take(source, failingAt(folder, "deltas")))
+        .hasMessageContaining("is away");
+    first.run("INSERT INTO brief_job VALUES (2)", "DROP TABLE brief_job PURGE");
+    assertThat(Backup.resume(source, place(folder)).state().lastDelta()).isEqualTo(delta);
+    long last = backUp(place(folder));
+    assertThat(RestorePoint.latestIn(place(folder)).delta()).isEqualTo(last);
   }
 }

@@ -4,7 +4,6 @@ import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.Contents;
 import io.isochron.backup.IncrementalBackup;
-import io.isochron.backup.Restore;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Operator;
@@ -65,14 +64,11 @@ final class BackupCommand implements Runnable {
       }
       return;
     }
-    if (resume) {
-      Backup.resume(source, place, ClusterCommand::tell);
-    } else {
-      Backup.take(source, place, ClusterCommand::tell);
-    }
-    ClusterCommand.tell("reading the backup back");
-    Contents readBack = Restore.verify(place);
-    report(readBack.describe(), readBack.state().lastDelta());
+    Contents taken =
+        resume
+            ? Backup.resume(source, place, ClusterCommand::tell)
+            : Backup.take(source, place, ClusterCommand::tell);
+    report(taken.describe(), taken.state().lastDelta());
   }
 
   private static void report(String what, long delta) {

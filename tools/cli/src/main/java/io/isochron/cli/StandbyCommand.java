@@ -161,16 +161,20 @@ final class StandbyCommand implements Runnable {
           "the cluster keeps its nodes and ports; --port and --nodes count only if it has to start again");
     }
     if (folder != null) {
-      LocalCluster.open(folder).telling(ClusterCommand::tell).up();
+      LocalCluster.open(folder).telling(ClusterCommand::tell).startCatalog();
     }
     try (Operator operator = new Operator(own, ClusterCommand::tell)) {
       Standby.Outcome outcome = standby.attach(operator);
+      if (folder != null) {
+        // Only now, since a former primary takes writes until it is fenced.
+        LocalCluster.open(folder).telling(ClusterCommand::tell).up();
+      }
       if (outcome == Standby.Outcome.FOLLOWS && standby.awaitCaughtUp(operator, limit)) {
         return true;
       } else if (outcome == Standby.Outcome.DIVERGED) {
         StreamPosition end = operator.ask(OperatorMethods.SITE, Done.DONE).head();
         Path kept = own.folder().resolve("superseded-%s-%d".formatted(end.cluster(), end.delta()));
-        Backup.resume(own, place(kept), ClusterCommand::tell);
+        keep(own, kept);
         System.out.println(
             "this cluster has changes that the primary lacks; they are kept in the backup " + kept);
       }
@@ -180,6 +184,21 @@ final class StandbyCommand implements Runnable {
           "this cluster has to start again from a snapshot; start every node with an empty data folder, and run this again");
     }
     return false;
+  }
+
+  /** The cluster still has all that an earlier try backed up, so one that is of no use can go. */
+  private static void keep(ConfigFile own, Path folder) {
+    boolean wasTried = Files.exists(folder);
+    try {
+      Backup.resume(own, place(folder), ClusterCommand::tell);
+    } catch (IsochronException e) {
+      if (!wasTried || e.state() != SqlState.DAMAGED) {
+        throw e;
+      }
+      ClusterCommand.tell(e.getMessage() + "; taking it again");
+      TextFiles.deleteTree(folder);
+      keep(own, folder);
+    }
   }
 
   private void seed(Standby standby, ConfigFile source, ClusterConfig config, Duration limit) {

@@ -204,7 +204,8 @@ final class ClickHouseStore implements Store {
     return new Pages(
         table,
         head,
-        columns, KeyRange.ALL,
+        columns,
+        KeyRange.ALL,
         Selection.of(deltas),
         seen -> seen.mark().require(needed));
   }
@@ -313,16 +314,18 @@ final class ClickHouseStore implements Store {
       mergesLeft = MOST_MERGES;
     }
     cancelling.lock();
-try {
-    Batch page = purging.next();
-    if (page != null) {
-      Batch passed = ChangeLog.passedBy(floor, page);
-      if (passed.rows() > 0) {
-        cancel(passed, last -> last.purging(floor, 0));
+    try {
+      Batch page = purging.next();
+      if (page != null) {
+        Batch passed = ChangeLog.passedBy(floor, page);
+        if (passed.rows() > 0) {
+          cancel(passed, last -> last.purging(floor, 0));
+        }
+        return PURGE_GOES_ON;
       }
-      return PURGE_GOES_ON;
+    } finally {
+      cancelling.unlock();
     }
-} finally { cancelling.unlock(); }
     // The server might otherwise never merge a large part with the rows that cancel its own.
     if (head.mark().floor() > head.purged() && mergesLeft > 0 && table.keepsCancelled(floor)) {
       if (mergesLeft-- < MOST_MERGES) {
@@ -335,6 +338,4 @@ try {
     insert(new Rows(head.layout()), last -> last.purging(floor, floor));
     return null;
   }
-
-  
 }

@@ -1,6 +1,5 @@
 package io.isochron.engine.clickhouse;
 
-import java.util.UUID;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
@@ -12,6 +11,7 @@ import io.isochron.pgvalues.PortableText;
 import io.isochron.pgvalues.ValueFormat;
 import io.isochron.pgvalues.ValueFormats;
 import java.time.ZoneOffset;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,20 +1,17 @@
 package io.isochron.engine.clickhouse;
 
-import io.isochron.core.batch.BytesVector;
-import java.util.ArrayList;
-import io.isochron.core.schema.DataType;
-import io.isochron.pgvalues.PortableText;
-import io.isochron.core.schema.Schema;
-import io.isochron.core.schema.Column;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
@@ -22,11 +19,14 @@ import io.isochron.engine.server.Server;
 import io.isochron.engine.server.ServerEngine;
 import io.isochron.engine.server.ServerProvider;
 import io.isochron.engine.server.ServerUrl;
+import io.isochron.pgvalues.PortableText;
 import io.isochron.testkit.engine.NumberedRows;
 import io.isochron.testkit.engine.ServerContract;
 import io.isochron.testkit.engine.Showcase;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.tools.ClickHouseServer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -327,7 +327,8 @@ abstract class ClickHouseContract extends ServerContract {
 
   private static List<byte[]> fillers(Copy copy, long from) {
     List<byte[]> found = new ArrayList<>();
-    try (BatchCursor versions = copy.scan(Scan.history(from, copy.applied(), NumberedRows.FILLER))) {
+    try (BatchCursor versions =
+        copy.scan(Scan.history(from, copy.applied(), NumberedRows.FILLER))) {
       versions.forEach(
           batch -> {
             for (int row = 0; row < batch.rows(); row++) {

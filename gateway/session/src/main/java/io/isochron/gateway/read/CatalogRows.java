@@ -1,6 +1,5 @@
 package io.isochron.gateway.read;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Access;
@@ -18,6 +17,7 @@ import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.DataType;
 import io.isochron.pgvalues.PgTypes;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +97,7 @@ record CatalogRows(CatalogObjects objects) {
             ? null
             : Privileges.list(it.kind().equals("S") ? "s" : "r", objects.owner(it), true, given),
         table != null && !objects.indexesOf(table.id()).isEmpty(),
-table != null && joinedByKeys.contains(table.id()),
+        table != null && joinedByKeys.contains(table.id()),
         rules.stream().filter(Constraint.Check.class::isInstance).count());
   }
 

@@ -28,7 +28,18 @@ import org.jspecify.annotations.Nullable;
 enum CatalogTable {
   SCHEMAS("oid name owner acl", BIGINT, TEXT, BIGINT, TEXT),
   RELATIONS(
-      "oid schema schema_name name kind width owner owner_name acl has_index has_foreign_keys checks", BIGINT, BIGINT, TEXT, TEXT, TEXT, INTEGER, BIGINT, TEXT, TEXT, BOOLEAN, BOOLEAN,
+      "oid schema schema_name name kind width owner owner_name acl has_index has_foreign_keys checks",
+      BIGINT,
+      BIGINT,
+      TEXT,
+      TEXT,
+      TEXT,
+      INTEGER,
+      BIGINT,
+      TEXT,
+      TEXT,
+      BOOLEAN,
+      BOOLEAN,
       INTEGER),
   COLUMNS(
       "relation place name type modifier size not_null default_value default_oid identity",

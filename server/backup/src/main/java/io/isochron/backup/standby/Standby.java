@@ -103,6 +103,12 @@ public final class Standby {
           ? Outcome.TOO_FAR_BEHIND
           : Outcome.DIVERGED;
     }
+    Site.Promotion itsOwn = found.site().promotion();
+    if (itsOwn != null && !promotion.theirs().covers(itsOwn.ours())) {
+      throw SqlState.BAD_CONFIGURATION.error(
+          "the cluster in %s was promoted after the one in %s, which is out of date; nothing was changed. To have that one follow, run `isochron standby --from %1$s` on it"
+              .formatted(own.folder(), primary.file().folder()));
+    }
     if (found.site().takesWrites()) {
       submit(
           cluster,

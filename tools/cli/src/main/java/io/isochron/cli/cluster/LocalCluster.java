@@ -192,6 +192,18 @@ public final class LocalCluster {
     return serving;
   }
 
+  /**
+   * Starts only the catalog's members, so that no client gets in yet, and waits until they serve.
+   */
+  public void startCatalog() {
+    start(members());
+    try (Operator operator = new Operator(file, listener)) {
+      awaitServing(
+          operator,
+          members().stream().filter(Predicate.not(new Roster(operator)::isBeingAdded)).toList());
+    }
+  }
+
   public StandbyWatcher standbyWatcher() {
     return new StandbyWatcher(folder);
   }

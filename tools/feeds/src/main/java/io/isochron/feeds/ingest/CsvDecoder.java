@@ -1,12 +1,12 @@
 package io.isochron.feeds.ingest;
 
-import io.isochron.core.bytes.ByteSink;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.client.Sql;
 import io.isochron.client.wire.WireConnection.Field;
+import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.SqlState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -16,9 +16,9 @@ final class CsvDecoder implements Decoder {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
   private final TargetTable table;
- private final LineBuilder keys;
- private final List<String> names;
- private final String columns;
+  private final LineBuilder keys;
+  private final List<String> names;
+  private final String columns;
   private final boolean hasSeveralColumns;
 
   CsvDecoder(TargetTable table, List<String> named) {
@@ -65,7 +65,9 @@ final class CsvDecoder implements Decoder {
     return line(record, size == csv.length ? csv : Arrays.copyOf(csv, size));
   }
 
-  /** All lines have the same columns, so only in a table with ties does it matter what each does. */
+  /**
+   * All lines have the same columns, so only in a table with ties does it matter what each does.
+   */
   private Line line(ConsumerRecord<?, ?> record, byte[] csv) {
     List<String> fields = table.ties() == RowTies.NONE ? List.of() : fields(csv);
     if (fields.size() != names.size()) {
@@ -84,7 +86,8 @@ final class CsvDecoder implements Decoder {
           case "1" -> Line.Effect.DELETE;
           default -> Line.Effect.ANY;
         };
-    return new Line(record.partition(), record.offset(), columns, csv, keys.keyHash(record), effect);
+    return new Line(
+        record.partition(), record.offset(), columns, csv, keys.keyHash(record), effect);
   }
 
   /** Those of all its lines, unquoted. */

@@ -16,8 +16,8 @@ import java.util.function.Consumer;
 final class DeltaWriter {
   private static final int BLOCK_BYTES = 256 << 10;
 
-/** A delta holds its table for as long as its statements take. */
-private static final int MOST_STATEMENTS = 1000;
+  /** A delta holds its table for as long as its statements take. */
+  private static final int MOST_STATEMENTS = 1000;
 
   /** How a write ended. Whatever it is, the stored offsets agree with the rows. */
   sealed interface Outcome {

@@ -1,11 +1,6 @@
 package io.isochron.feeds.ingest;
 
 import io.isochron.core.bytes.Bytes;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 
 /**
  * What one record comes to.
@@ -36,6 +31,4 @@ record Line(int partition, long offset, String columns, byte[] csv, long keyHash
   boolean hasRow() {
     return !columns.isEmpty();
   }
-
-  
 }

@@ -51,7 +51,7 @@ final class LineBuilder {
   private final boolean ignoresUnknown;
   private final Map<String, Integer> places = new HashMap<>();
   private final BitSet key = new BitSet();
- private final int[] numbered;
+  private final int[] numbered;
   private final List<KeyColumn> hashed = new ArrayList<>();
   private final Map<BitSet, String> lists = new HashMap<>();
   private final BitSet given = new BitSet();
@@ -80,7 +80,10 @@ final class LineBuilder {
                 field.type().newVector(1)));
       }
     }
- numbered = IntStream.range(0, starts.length).filter(it -> table.numbered().contains(field(it).name())).toArray();
+    numbered =
+        IntStream.range(0, starts.length)
+            .filter(it -> table.numbered().contains(field(it).name()))
+            .toArray();
   }
 
   void begin() {
@@ -248,7 +251,8 @@ final class LineBuilder {
     return list;
   }
 
-  long keyHash(ConsumerRecord<?, ?> record) { long hash = hasKey() ? 0 : record.offset();
+  long keyHash(ConsumerRecord<?, ?> record) {
+    long hash = hasKey() ? 0 : record.offset();
     for (KeyColumn each : hashed) {
       if (given.get(each.column) && starts[each.column] >= 0) {
         each.parsed.truncate(0);

@@ -1,15 +1,16 @@
 package io.isochron.feeds.ingest;
 
-import java.util.ArrayList;
-import java.util.HashSet;
+import io.isochron.client.Sql;
+import io.isochron.client.wire.WireConnection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.HashMap;
-import java.util.Set;
 import java.util.Map;
-import io.isochron.client.wire.WireConnection;
-import io.isochron.client.Sql;
+import java.util.Set;
+
 /**
  * The ways in which a change to one row of a table can bear on other rows. They decide which lines
  * may share a statement, or change places, and still do what they would one by one.

@@ -13,11 +13,18 @@ import java.util.List;
  * @param key the names of its key's columns; none if it has no key
  * @param numbered the names of the columns whose defaults come from sequences
  */
-record TargetTable(String sqlName, String origin, List<Field> columns, List<String> key, List<String> numbered, RowTies ties) {
+record TargetTable(
+    String sqlName,
+    String origin,
+    List<Field> columns,
+    List<String> key,
+    List<String> numbered,
+    RowTies ties) {
   static TargetTable describe(WireConnection connection, String sqlName) throws SQLException {
     return new TargetTable(
         sqlName,
-        connection.run("SELECT table_origin(" + Sql.literal(sqlName) + ")").getFirst(), connection.describe("SELECT * FROM " + sqlName),
+        connection.run("SELECT table_origin(" + Sql.literal(sqlName) + ")").getFirst(),
+        connection.describe("SELECT * FROM " + sqlName),
         connection.run(
             """
             SELECT a.attname FROM pg_index i

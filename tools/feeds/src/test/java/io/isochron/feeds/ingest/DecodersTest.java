@@ -27,7 +27,9 @@ class DecodersTest {
               new Field("at", DataType.TIMESTAMP),
               new Field("doc", DataType.JSONB),
               new Field("tags", DataType.TEXT.array())),
-          List.of("id"), List.of(), RowTies.NONE);
+          List.of("id"),
+          List.of(),
+          RowTies.NONE);
 
   private final Decoder json = new JsonDecoder(new LineBuilder(TABLE, false));
   private final Decoder debezium = new DebeziumDecoder(new LineBuilder(TABLE, false), null);
