@@ -79,10 +79,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Without the 0, Maven would resolve the placeholder itself, to nothing. -->
-          <systemPropertyVariables>
-            <endtoend.jvm>0${surefire.forkNumber}</endtoend.jvm>
-          </systemPropertyVariables>
           <environmentVariables>
             <!-- These nodes live for seconds, so optimizing them only takes cores from the fault test. -->
             <ISOCHRON_JAVA_OPTS>-XX:TieredStopAtLevel=1 ${env.ISOCHRON_JAVA_OPTS}</ISOCHRON_JAVA_OPTS>

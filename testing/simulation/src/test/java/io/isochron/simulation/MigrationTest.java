@@ -2,15 +2,18 @@ package io.isochron.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.state.OpenWrite;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
+import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -43,7 +46,7 @@ class MigrationTest {
   @Test
   void eachMigrationTakesEffectOnceAndWholeWhateverFails() {
     int failures = LongStream.range(FIRST, FIRST + SEEDS).mapToInt(MigrationTest::run).sum();
-    assertThat((long) failures).as("tries that faults ended").isGreaterThanOrEqualTo(SEEDS / 8);
+    assertThat((long) failures).as("tries that faults ended").isGreaterThanOrEqualTo(SEEDS - 1);
   }
 
   private static int run(long seed) {
@@ -69,6 +72,7 @@ class MigrationTest {
     private int known;
 
     private int failures;
+    private final Set<Integer> struck = new HashSet<>();
 
     Run(SimCluster cluster, Scheduler clock) {
       this.cluster = cluster;
@@ -117,6 +121,9 @@ class MigrationTest {
     private void migrate() {
       int step = known + 1;
       boolean commits = random.nextInt(4) > 0;
+      if (step % 3 == 0 && struck.add(step)) {
+        clock.start(this::crashTheGatewayOfAMigration);
+      }
       try {
         sql.runPausing(
             """
@@ -145,6 +152,21 @@ class MigrationTest {
           throw e;
         }
         known = Math.max(known, step);
+      }
+    }
+
+    /** Random faults seldom meet a migration that has begun to define things. */
+    private void crashTheGatewayOfAMigration() {
+      while (known < MIGRATIONS) {
+        for (OpenWrite write : cluster.referee.state().writes().values()) {
+          if (!write.definitions().created().isEmpty()) {
+            cluster
+                .withRole(it -> it.name().equals(write.gateway().node()))
+                .forEach(it -> it.crash(SimDisk.Crash.PROCESS));
+            return;
+          }
+        }
+        clock.sleep(Duration.ofMillis(random.nextInt(1, 500)));
       }
     }
 

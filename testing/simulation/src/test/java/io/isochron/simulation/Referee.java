@@ -116,6 +116,10 @@ final class Referee {
     last = state;
   }
 
+  CatalogState state() {
+    return last;
+  }
+
   private void requireOld(long floor, CatalogState state) {
     if (floor > state.gaps().before(state.lastDelta(), LEAST_RETAINED)) {
       assertThat(committedAt.get(floor))

@@ -10,10 +10,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.condition.OS;
 
 /** Runs a range of seeds and prints each that fails: {@code Seeds FIRST COUNT}. */
 final class Seeds {
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
+
+  /**
+   * Simulated time can wait, unlike that of the real clusters beside it. Their background work runs
+   * at the highest niceness, so on Linux only the idle class is below it.
+   */
+  private static final List<String> YIELDING =
+      OS.LINUX.isCurrentOs() ? List.of("chrt", "--idle", "0") : List.of("nice", "-n", "19");
 
   /** What some runs came to. It is the last line that a JVM prints. */
   record Totals(long seeds, long failed, long deltas, long reads, long readingCold) {
@@ -54,13 +62,9 @@ final class Seeds {
     List<Process> running = new ArrayList<>();
     for (int i = 0; i < jvms; i++) {
       long from = count * i / jvms;
-      List<String> command =
-          new ArrayList<>(
-              List.of(
-                  // Simulated time can wait, unlike that of the real clusters beside it.
-                  "nice",
-                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                  "-XX:+UseSerialGC"));
+      List<String> command = new ArrayList<>(YIELDING);
+      command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+      command.add("-XX:+UseSerialGC");
       command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
       command.addAll(
           List.of("-Xmx1g", "-cp", System.getProperty("java.class.path"), Seeds.class.getName()));

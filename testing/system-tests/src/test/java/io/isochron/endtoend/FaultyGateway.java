@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Stands before a cluster's second gateway, and goes wrong for good once a client sends a word. */
@@ -19,7 +20,9 @@ final class FaultyGateway implements AutoCloseable {
     /** It lets clients log in, and answers each query with 55000. */
     IS_CUT_OFF,
     /** It answers 55000 only to queries with the word, as if no engine could be reached. */
-    LACKS_ENGINES
+    LACKS_ENGINES,
+    /** What follows a query with the word on its connection waits for {@link #release}. */
+    HOLDS
   }
 
   private static final byte[] UNAVAILABLE = "SERROR\0C55000\0Mcut off\0\0".getBytes(ISO_8859_1);
@@ -29,6 +32,7 @@ final class FaultyGateway implements AutoCloseable {
   private final Fault fault;
   private final String word;
   private final AtomicInteger heard = new AtomicInteger();
+  private final CompletableFuture<Boolean> released = new CompletableFuture<>();
 
   FaultyGateway(ConnectionSettings cluster, Fault fault, String word) throws IOException {
     this.cluster = cluster;
@@ -50,6 +54,10 @@ final class FaultyGateway implements AutoCloseable {
 
   boolean wentWrong() {
     return heard.get() > 0;
+  }
+
+  void release() {
+    released.complete(true);
   }
 
   private void accept() {
@@ -76,12 +84,17 @@ final class FaultyGateway implements AutoCloseable {
         if (hasWord) {
           heard.incrementAndGet();
         }
-        if (fault == Fault.IS_CUT_OFF ? isQuery && wentWrong() : fault != Fault.STALLS && hasWord) {
+        if (fault == Fault.IS_CUT_OFF
+            ? isQuery && wentWrong()
+            : fault == Fault.LACKS_ENGINES && hasWord) {
           ByteBuffer error = ByteBuffer.allocate(5 + UNAVAILABLE.length).put((byte) 'E');
           from.getOutputStream()
               .write(error.putInt(4 + UNAVAILABLE.length).put(UNAVAILABLE).array());
         } else if (fault != Fault.STALLS || !wentWrong()) {
           to.getOutputStream().write(bytes, 0, count);
+        }
+        if (fault == Fault.HOLDS && hasWord) {
+          released.join();
         }
       }
     } catch (IOException closed) {
@@ -91,6 +104,7 @@ final class FaultyGateway implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    release();
     listener.close();
   }
 }

@@ -174,9 +174,11 @@ class OldCatalogFolderTest extends OnRecoveredCluster {
       first.run("SET engine = '" + engine + "'");
       for (int id = 1; id <= ROWS; id++) {
         String sql = "SELECT n FROM t FOR SYSTEM_TIME AS OF DELTA 2 WHERE id = " + id;
-        while (catchThrowable(() -> first.rows(sql)) == null) {
+        Throwable refusal;
+        while ((refusal = catchThrowable(() -> first.rows(sql))) == null) {
           Thread.sleep(100);
         }
+        assertThat(refusal).hasMessageContaining(store.toString());
       }
     }
     Files.move(aside, store);

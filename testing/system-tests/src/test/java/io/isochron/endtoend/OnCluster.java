@@ -1,17 +1,16 @@
 package io.isochron.endtoend;
 
 import io.isochron.cli.cluster.LocalCluster;
+import io.isochron.cli.kestrel.FreePorts;
 import io.isochron.config.ClusterConfig;
 import io.isochron.testkit.tools.LogTails;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
-import java.util.Random;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,8 +30,6 @@ import org.opentest4j.TestAbortedException;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(600)
 abstract class OnCluster {
-  private static final int PORTS = 100;
-
   /** An interrupt does not end a read of a socket, so a test's own timeout would not. */
   private static final int SOCKET_PATIENCE_MILLIS = 600_000;
 
@@ -42,11 +39,13 @@ abstract class OnCluster {
   LocalCluster cluster;
   Client first;
   Client second;
+  private int firstPort;
 
   @BeforeAll
   void startCluster(@TempDir Path folder) throws Exception {
-    Integer port = Integer.getInteger("endtoend.port");
-    ClusterConfig usual = ClusterConfig.local(port != null ? port : freePorts(), Map.of());
+    Integer fixed = Integer.getInteger("endtoend.port");
+    firstPort = fixed != null ? fixed : FreePorts.claim();
+    ClusterConfig usual = ClusterConfig.local(firstPort, Map.of());
     cluster = LocalCluster.create(folder, configure(usual, folder));
     for (String node : cluster.config().names()) {
       cluster.configure(node, it -> it.withMemoryMb(memoryMb(node)));
@@ -64,8 +63,9 @@ abstract class OnCluster {
   }
 
   @AfterAll
-  void stopCluster() {
+  void stopCluster() throws IOException {
     cluster.down();
+    FreePorts.release(firstPort);
   }
 
   @BeforeEach
@@ -96,29 +96,19 @@ abstract class OnCluster {
     throw failure instanceof TestAbortedException
         ? failure
         : new AssertionError(
-            LogTails.of(cluster.config().names(), cluster::logFile) + failure, failure);
+            "%s%n%s%s"
+                .formatted(
+                    failure,
+                    place(failure),
+                    LogTails.of(cluster.config().names(), cluster::logFile)),
+            failure);
   }
 
-  /**
-   * The first of a range of loopback ports that are free, below those that the system hands out.
-   */
-  private static int freePorts() {
-    // Test JVMs run side by side, so each picks among ranges of its own.
-    int first = 240 + 10 * (Integer.getInteger("endtoend.jvm", 1) % 5);
-    return new Random()
-        .ints(first, first + 10)
-        .map(range -> range * PORTS)
-        .limit(50)
-        .filter(from -> IntStream.range(from, from + PORTS).allMatch(OnCluster::isFree))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException inUse) {
-      return false;
-    }
+  /** The lines of this test class that a failure came through. */
+  private String place(Throwable failure) {
+    return Stream.of(failure.getStackTrace())
+        .filter(frame -> frame.getClassName().equals(getClass().getName()))
+        .map("  at %s%n"::formatted)
+        .collect(Collectors.joining());
   }
 }

@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.backup.BackupLocation;
-import io.isochron.backup.IncrementalBackup;
 import io.isochron.backup.RestorePoint;
 import io.isochron.cli.cluster.LocalCluster;
-import io.isochron.client.Operator;
 import io.isochron.config.ClusterConfig;
-import io.isochron.config.ConfigFile;
+import io.isochron.core.bytes.Format;
 import io.isochron.testkit.tools.Tools;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,7 +40,7 @@ class ReleasedFormatsTest {
     unpack(format);
     Files.delete(folder.resolve("unformed"));
     try {
-      cluster.up();
+      isochron(cluster, "cluster", "up");
       checkAnswers(cluster, Long.MAX_VALUE);
       try (Client client = new Client(cluster.connection().connect(0))) {
         long last = client.number("SELECT max(delta) FROM sys.deltas");
@@ -57,8 +55,9 @@ class ReleasedFormatsTest {
             .allMatch(it -> it.endsWith("t"));
       }
       checkThatItsBackupGoesOn(cluster, format);
+      checkThatItIsUpgradedOnlyNow(cluster);
       cluster.down();
-      cluster.up();
+      isochron(cluster, "cluster", "up");
       // The answers at the last recorded delta are of the present, which has changed.
       checkAnswers(cluster, Long.parseLong(answers().getLast()[0]) - 1);
     } finally {
@@ -70,25 +69,36 @@ class ReleasedFormatsTest {
   @ValueSource(ints = {1, 2, 3})
   void aBackupRestoresToTheSameAnswersOnEveryEngine(int format) throws Exception {
     unpack(format);
-    BackupLocation backup = BackupLocation.of(folder.resolve("backup").toString(), Map.of());
     LocalCluster cluster = create(folder.resolve("restored"));
     try {
-      RestorePoint point = RestorePoint.latestIn(backup);
-      cluster.restore(point.restore(cluster.config())::form);
-      try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
-        point.finish(operator, _ -> {});
-      }
+      isochron(cluster, "restore", "--from", backup());
+      RestorePoint point = RestorePoint.latestIn(BackupLocation.of(backup(), Map.of()));
       checkAnswers(cluster, point.delta());
     } finally {
       cluster.down();
     }
   }
 
-  private void checkThatItsBackupGoesOn(LocalCluster cluster, int format) {
-    BackupLocation backup = BackupLocation.of(folder.resolve("backup").toString(), Map.of());
-    try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
-      new IncrementalBackup(operator, backup, false, _ -> {}).run();
+  /** In a process of its own, since this one writes the newest format, which nodes would adopt. */
+  private static void isochron(LocalCluster cluster, String... arguments) throws Exception {
+    Run.of(cluster.folder(), ".", arguments).succeeded();
+  }
+
+  private String backup() {
+    return folder.resolve("backup").toString();
+  }
+
+  private static void checkThatItIsUpgradedOnlyNow(LocalCluster cluster) throws Exception {
+    isochron(cluster, "cluster", "upgrade");
+    try (Client client = new Client(cluster.connection().connect(0))) {
+      assertThat(client.rows("SELECT detail FROM sys.events WHERE kind = 'upgrade'"))
+          .containsExactly(
+              "from version %d to %d".formatted(Format.OLDEST_WRITTEN, Format.CURRENT));
     }
+  }
+
+  private void checkThatItsBackupGoesOn(LocalCluster cluster, int format) throws Exception {
+    isochron(cluster, "backup", "--to", backup(), "--incremental");
     assertThat(Files.exists(folder.resolve("backup/chain-2/seal")))
         .as("a new chain has begun")
         .isEqualTo(format < 3);

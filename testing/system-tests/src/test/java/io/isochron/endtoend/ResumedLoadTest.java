@@ -109,28 +109,26 @@ class ResumedLoadTest extends OnCluster {
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
       out.write("1\n".repeat(5_000_000).getBytes(UTF_8));
     }
-    FutureTask<Long> loading =
-        new FutureTask<>(
-            () -> Loader.load(cluster.connection(), Load.of("overtaken", List.of(file)), _ -> {}));
-    Thread.ofPlatform().daemon().start(loading);
+    try (FaultyGateway gateway =
+        new FaultyGateway(cluster.connection(), FaultyGateway.Fault.HOLDS, "COPY")) {
+      FutureTask<Long> loading =
+          new FutureTask<>(
+              () -> Loader.load(gateway.alone(), Load.of("overtaken", List.of(file)), _ -> {}));
+      Thread.ofPlatform().daemon().start(loading);
 
-    List<String> writes = List.of();
-    while (writes.isEmpty() && !loading.isDone()) {
-      writes = first.rows("SELECT write_id FROM sys.writes WHERE streams > 0");
+      List<String> writes = List.of();
+      while (writes.isEmpty() && !loading.isDone()) {
+        writes = first.rows("SELECT write_id FROM sys.writes WHERE streams > 0");
+      }
+      assertThat(writes).hasSize(1);
+      // As a thawed gateway would.
+      second.run(
+          "SET write_part = 0",
+          "SET write = '" + writes.getFirst() + "'",
+          "UPSERT INTO overtaken VALUES (1)");
+      gateway.release();
+      assertThat(loading.get()).isPositive();
     }
-    for (String write : writes) {
-      // As a thawed gateway would. The load may have been the quicker, though.
-      SQLException late =
-          catchThrowableOfType(
-              SQLException.class,
-              () ->
-                  second.run(
-                      "SET write_part = 0",
-                      "SET write = '" + write + "'",
-                      "UPSERT INTO overtaken VALUES (1)"));
-      assertThat(late == null ? "first" : late.getSQLState()).isIn("first", "23505", "40001");
-    }
-    assertThat(loading.get()).isPositive();
     assertThat(first.rows("TABLE overtaken")).containsExactly("1");
   }
 

@@ -45,9 +45,11 @@ class RollingUpgradeTest extends OnCluster {
       // Were the new rule used, the two builds would come to different states, and a node would
       // stop.
       assertThatTheTagStays();
+      restart(List.of("catalog-3"), true); // Now the leader is sure to have that rule.
+      assertThatTheTagStays();
       assertThat(next.run(cluster.folder(), "cluster", "upgrade").failed())
-          .contains(": analytic-1, catalog-3, memory-1;");
-      restart(MACHINES.get(2), true);
+          .contains(": analytic-1, memory-1;");
+      restart(List.of("memory-1", "analytic-1"), true);
       run("ALTER TABLE steady ARCHIVE HISTORY BEFORE DELTA " + traffic.lastDelta());
       traffic.awaitEverySize();
       for (List<String> machine : MACHINES) {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -27,6 +28,8 @@ import java.util.stream.Stream;
  */
 final class Bursts {
   private static final int WRITES_IN_A_ROW = 3;
+  private static final String OPEN_WRITES =
+      "SELECT write_id FROM sys.writes WHERE tables::text LIKE '%bulk%'";
   private static final List<Fault> FAULTS =
       List.of(
           Fault.RESTART_ALL,
@@ -62,6 +65,7 @@ final class Bursts {
     try (var _ = Traffic.all(trial, run.random)) {
       for (int round = 0; round < kinds.size() || System.nanoTime() - end < 0; round++) {
         burst(writers, nemesis, kinds.get(round % kinds.size()));
+        auditor.awaitHealed();
       }
     } finally {
       writers.forEach(BulkWriter::close);
@@ -72,20 +76,30 @@ final class Bursts {
     int all = WRITES_IN_A_ROW * writers.size();
     int before = run.random.nextInt(writers.size(), all - writers.size() + 1);
     AtomicInteger committed = new AtomicInteger();
-    CompletableFuture<Void> writing = sideBySide(writers, it -> writeInARow(it, committed));
-    rig.patience()
-        .until("large writes commit", () -> committed.get() >= before || writing.isDone());
-    Patience.sleep(Duration.ofMillis(run.random.nextInt(500)));
-    run.note("%d of %d large writes have committed".formatted(committed.get(), all));
-    Broken.unless(!nemesis.run(List.of(fault), Duration.ZERO).isEmpty(), fault + " never fired");
+    AtomicBoolean striking = new AtomicBoolean();
+    CompletableFuture<Void> writing =
+        sideBySide(writers, it -> writeInARow(it, committed, striking));
+    try {
+      rig.patience()
+          .until("large writes commit", () -> committed.get() >= before || writing.isDone());
+      Patience.sleep(Duration.ofMillis(run.random.nextInt(500)));
+      rig.patience()
+          .until(
+              "a large write is open", () -> writing.isDone() || !rig.ask(OPEN_WRITES).isEmpty());
+    } finally {
+      striking.set(true);
+    }
+    run.note("%d large writes have committed".formatted(committed.get()));
+    Broken.unless(nemesis.strikeAmongLargeWrites(fault), fault + " never fired");
     writing.join();
     sideBySide(writers, BulkWriter::audit).join();
-    run.note("every engine has all %d right".formatted(all));
+    run.note("every engine has all %d right".formatted(committed.get()));
   }
 
-  private static void writeInARow(BulkWriter writer, AtomicInteger committed) {
+  private static void writeInARow(
+      BulkWriter writer, AtomicInteger committed, AtomicBoolean striking) {
     try {
-      for (int i = 0; i < WRITES_IN_A_ROW; i++) {
+      for (int i = 0; i < WRITES_IN_A_ROW || !striking.get(); i++) {
         writer.write();
         committed.incrementAndGet();
       }

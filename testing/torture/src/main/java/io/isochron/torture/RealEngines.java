@@ -28,6 +28,7 @@ import java.util.TreeMap;
 final class RealEngines {
   private static final List<String> ADDED =
       List.of("postgres", "valkey", "clickhouse", "tarantool");
+  private static final int COMMITS_IN_A_PAUSE = 20;
 
   /** What is done to a server. */
   private enum Blow {
@@ -85,7 +86,7 @@ final class RealEngines {
         for (Blow blow : blows) {
           for (var each : servers.entrySet()) {
             run.note(blow + " the server of " + each.getKey());
-            deal(blow, each.getKey(), each.getValue());
+            deal(trial, blow, each.getKey(), each.getValue());
           }
           // So that the next blow hits copies that serve, unless it is to hit their repair.
           if (run.random.nextInt(4) > 0) {
@@ -99,7 +100,7 @@ final class RealEngines {
     }
   }
 
-  private void deal(Blow blow, String node, RealServer server) throws IOException {
+  private void deal(Trial trial, Blow blow, String node, RealServer server) throws IOException {
     switch (blow) {
       case KILL -> {
         server.kill();
@@ -108,6 +109,7 @@ final class RealEngines {
       }
       case PAUSE -> {
         server.pause();
+        awaitHeldUp(trial, node);
         // In a long run, some pauses outlast the node's patience.
         linger(Math.min(20_000, 200L * run.options.seconds + 1));
         server.resume();
@@ -126,6 +128,23 @@ final class RealEngines {
         server.start();
       }
     }
+  }
+
+  /** Waits until a node lacks a delta that every built-in engine has applied. */
+  private void awaitHeldUp(Trial trial, String node) {
+    long before = trial.newest();
+    rig.patience().until("writes commit", () -> trial.newest() >= before + COMMITS_IN_A_PAUSE);
+    String behind =
+        "SELECT DISTINCT node FROM sys.shards WHERE coalesce(applied_delta, -1) < "
+            + trial.newest();
+    List<String> ofServers = ADDED.stream().flatMap(role -> rig.nodes(role).stream()).toList();
+    rig.patience()
+        .until(
+            node + " waits for its paused server",
+            () -> {
+              List<String> nodes = rig.ask(behind);
+              return nodes.contains(node) && ofServers.containsAll(nodes);
+            });
   }
 
   private void linger(long mostMillis) {

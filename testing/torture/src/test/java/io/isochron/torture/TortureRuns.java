@@ -43,8 +43,8 @@ abstract class TortureRuns {
   }
 
   /**
-   * The cause, the last steps, the nodes' last warnings, and the cause again. It is short, so that
-   * the end of a build's output has room for those of several runs.
+   * The cause, the seed, the last steps, the nodes' last warnings, and the cause again. It is
+   * short, so that the end of a build's output has room for those of several runs.
    */
   private static String summary(String output) {
     String cause = output.substring(Math.max(0, output.lastIndexOf(Torture.CAUSE)));
@@ -61,7 +61,8 @@ abstract class TortureRuns {
       }
     }
     Collections.sort(warnings);
-    return "%.300s%n%s%s%s".formatted(cause, last(steps), last(warnings), cause);
+    String seed = output.lines().filter(it -> it.startsWith("seed ")).findFirst().orElse("");
+    return "%.300s%n%s%n%s%s%s".formatted(cause, seed, last(steps), last(warnings), cause);
   }
 
   private static String last(List<String> lines) {

@@ -3,6 +3,7 @@ package io.isochron.catalog.raft;
 import io.isochron.catalog.raft.MemberMethods.Force;
 import io.isochron.catalog.raft.MemberMethods.Preview;
 import io.isochron.catalog.recovery.KeptLog;
+import io.isochron.catalog.recovery.Witnesses;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -10,6 +11,7 @@ import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +22,9 @@ final class MemberRecovery {
   private final MemberLifecycle member;
   private final Peers peers;
   private final Scheduler scheduler;
+
+  /** Those of the latest plan. Guarded by the member's lock. */
+  private @Nullable Witnesses planned;
 
   MemberRecovery(MemberLifecycle member, Peers peers) {
     this.member = member;
@@ -32,6 +37,7 @@ final class MemberRecovery {
         () -> {
           RaftImage image = member.image();
           KeptLog kept = keptLog(image);
+          planned = kept.witnesses();
           CatalogState state = kept.state();
           return new Preview(
               image.last(),
@@ -91,6 +97,9 @@ final class MemberRecovery {
             requireUnchanged(force);
           }
           KeptLog kept = keptLog(member.image());
+          if (planned != null) {
+            kept.witnesses().requireHeardAsIn(planned);
+          }
           if (kept.state().index() != force.keptIndex()) {
             throw movedOn();
           }

@@ -28,6 +28,7 @@ record Peers(Network network, Scheduler scheduler) {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final Duration QUESTION = Duration.ofSeconds(1);
   private static final Duration TRANSFER = Duration.ofSeconds(10);
+  private static final Duration RECOVERY = Duration.ofMinutes(2);
 
   /** Asks all at once, and gives the replies that came in time, by address. */
   <R> Map<String, R> askAll(Collection<String> addresses, Method<Done, R> method) {
@@ -78,6 +79,11 @@ record Peers(Network network, Scheduler scheduler) {
 
   <Q, R> R call(String address, Method<Q, R> method, Q request) {
     return Futures.join(network.call(address, method, request, TRANSFER));
+  }
+
+  /** For a step of a recovery, in which the member in turn waits for the slowest node. */
+  <Q, R> R callPatiently(String address, Method<Q, R> method, Q request) {
+    return Futures.join(network.call(address, method, request, RECOVERY));
   }
 
   /** Sends a member to its gate, and gives up well before the operator who waits for that does. */

@@ -36,7 +36,9 @@ import org.slf4j.LoggerFactory;
  */
 public record Witnesses(List<Running> running, List<Witness> all, Set<String> unheard) {
   private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
-  private static final Duration QUESTION = Duration.ofSeconds(2);
+
+  /** A node that is down refuses at once, so only one that is slow or cut off takes this long. */
+  private static final Duration QUESTION = Duration.ofSeconds(15);
 
   record Running(Node node, Seen seen) {}
 
@@ -84,6 +86,23 @@ public record Witnesses(List<Running> running, List<Witness> all, Set<String> un
     } catch (IsochronException e) {
       LOG.debug("A node does not say how far it has followed the log: {}", e.getMessage());
       return null;
+    }
+  }
+
+  /**
+   * Refuses if an engine node that answered the plan has not answered now, and so cannot object.
+   */
+  public void requireHeardAsIn(Witnesses plan) {
+    List<String> silent =
+        plan.all.stream()
+            .map(Witness::node)
+            .filter(it -> unheard.contains(it) && !plan.unheard.contains(it))
+            .distinct()
+            .toList();
+    if (!silent.isEmpty()) {
+      throw SqlState.UNAVAILABLE.error(
+          "nothing was recovered, as %s answered the plan and no longer do; start them, and plan again"
+              .formatted(silent));
     }
   }
 

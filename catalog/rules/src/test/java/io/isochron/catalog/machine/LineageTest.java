@@ -8,10 +8,23 @@ import io.isochron.core.bytes.Codec;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LineageTest {
   @Test
   void anElectionAddsAtMost25BytesToTheState() {
+    assertThat(bytesAfter100000Elections()).isLessThan(25 * 100_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the list of terms is never trimmed",
+      withExceptions = AssertionError.class)
+  void theStateDoesNotGrowWithEveryElection() {
+    assertThat(bytesAfter100000Elections()).isLessThan(1 << 20);
+  }
+
+  private static int bytesAfter100000Elections() {
     List<Node> nodes = List.of(Node.of("row", "row", "here", "here"));
     Request form = new Request.Bootstrap(new UUID(1, 1), nodes);
     CatalogState state =
@@ -20,6 +33,6 @@ class LineageTest {
       Request start = new Request.Start("row", state.nodes().get("row").boot(), term, 0);
       state = Rules.apply(state, term, Entry.untimed(start).beginning(term), Labels.NONE).state();
     }
-    assertThat(Codec.of(CatalogState.class).encode(state).length).isLessThan(25 * 100_000);
+    return Codec.of(CatalogState.class).encode(state).length;
   }
 }

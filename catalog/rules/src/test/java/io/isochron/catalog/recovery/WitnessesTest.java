@@ -1,34 +1,68 @@
 package io.isochron.catalog.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Labels;
+import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.machine.Rules;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.DeltaGaps;
-import io.isochron.catalog.state.Lineage;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Followed;
-import java.time.Instant;
+import io.isochron.rpc.Network;
+import io.isochron.testkit.sim.SimNetwork;
+import io.isochron.testkit.sim.SimProcess;
+import io.isochron.testkit.sim.SimWorld;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
 
 class WitnessesTest {
-  private static final long KEPT = 6;
+  private static final Request FORM =
+      new Request.Bootstrap(new UUID(1, 1), List.of(Node.of("row-1", "row", "here", "here")));
+  private static final CatalogState STATE =
+      Rules.apply(CatalogState.UNFORMED, 1, Entry.untimed(FORM), Labels.NONE).state();
 
-  @ParameterizedTest
-  @ValueSource(longs = {4, KEPT})
-  void aNodeThatHasDeltasFromARecoveryConfirmsNoMoreThanThatDid(long confirmed) {
-    CatalogState none = CatalogState.UNFORMED;
-    CatalogState oldFolder = none.withDefinitions(KEPT, Map.of(), Map.of(), Map.of(), none);
-    Lineage recovered =
-        Lineage.NONE
-            .plus(new Lineage.Stretch(100, 71, Instant.EPOCH, 0, KEPT, true))
-            .plus(new DeltaGaps.Gap(confirmed, KEPT, 1000, Instant.EPOCH, null));
-    Witnesses witnesses =
-        new Witnesses(
-            List.of(), List.of(new Witnesses.Witness("row", Followed.of(recovered))), Set.of());
+  /** The one engine node has deleted data that the state needs. */
+  private static Witnesses answeringAfter(Duration delay) {
+    SimWorld world = new SimWorld(1);
+    AtomicReference<Witnesses> heard = new AtomicReference<>();
+    world.run(
+        Duration.ofHours(2),
+        clock -> {
+          Network network = new SimNetwork(world).attach((SimProcess) clock, "here");
+          network.serve(
+              CatalogMethods.FOLLOWED,
+              _ ->
+                  clock.spawn(
+                      () -> {
+                        clock.sleep(delay);
+                        return Followed.NOTHING.havingDeletedBy(9);
+                      }));
+          heard.set(Witnesses.ask(STATE, network));
+        });
+    return heard.get();
+  }
 
-    assertThat(witnesses.lastConfirmed(oldFolder)).isEqualTo(confirmed);
+  @Test
+  void aSlowNodeStillObjectsToAFolderThatIsTooOld() {
+    Witnesses slow = answeringAfter(Duration.ofSeconds(8));
+
+    assertThat(slow.unheard()).isEmpty();
+    assertThatThrownBy(() -> slow.requireDataOf(STATE, "catalog-1"))
+        .hasMessageContaining("too old");
+  }
+
+  @Test
+  void aNodeThatFallsSilentAfterThePlanIsNamedAndNotTakenForAbsent() {
+    Witnesses silent = answeringAfter(Duration.ofHours(1));
+
+    silent.requireHeardAsIn(silent);
+    assertThatThrownBy(() -> silent.requireHeardAsIn(answeringAfter(Duration.ZERO)))
+        .hasMessageContainingAll("nothing was recovered", "[row-1]");
   }
 }

@@ -49,6 +49,18 @@ public final class Nemesis {
    * fired.
    */
   public Map<Fault, Integer> run(List<Fault> kinds, Duration time) {
+    return run(kinds, time, auditor::awaitHealed);
+  }
+
+  /**
+   * Strikes once beside large writes, which no engine is promised to keep level with. Says whether
+   * it fired.
+   */
+  public boolean strikeAmongLargeWrites(Fault fault) {
+    return !run(List.of(fault), Duration.ZERO, auditor::awaitHealedThoughSlow).isEmpty();
+  }
+
+  private Map<Fault, Integer> run(List<Fault> kinds, Duration time, Runnable awaitHealed) {
     long end = System.nanoTime() + time.toNanos();
     List<Fault> round = new ArrayList<>();
     for (int turn = 0; turn < kinds.size() || System.nanoTime() - end < 0; turn++) {
@@ -62,7 +74,7 @@ public final class Nemesis {
       }
       Patience.sleep(Duration.ofMillis(random.nextInt(200, 2500)));
       rig.mend();
-      auditor.awaitHealed();
+      awaitHealed.run();
       rig.requireNoneStopped();
       if (fault == Fault.FLIP_ENGINE_BITS) {
         auditor.examineEngines();
