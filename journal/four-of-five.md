@@ -1,5 +1,7 @@
 # Starting the catalog with one of five members absent
 
+This way is now [off by default](bugs/four-of-five-loses-a-delta.md).
+
 After a power cut from which one member did not return, nothing served until an operator ran `cluster recover`: 27 to 35 s once they had noticed. The gate needed
 every member, because the absent one may be only paused, and hold a vote or an acknowledgement that a member with an old disk has forgotten.
 

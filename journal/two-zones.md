@@ -19,4 +19,4 @@ no other node there, the shard was stuck: it was not settled, so balancing never
 machines meanwhile was tried, so that nodes could leave one at a time, and dropped: a brief outage during an ordinary removal looks the same, and would have left deltas in one zone.
 
 **The wait for the log's second zone comes after the commit,** so it cannot end in a refusal. The rule refuses beforehand once that member is marked down, which takes 2 to 4 s.
-A commit in between ends with an unknown outcome, and readers may see it meanwhile.
+A commit in between ends with an unknown outcome, and readers may see it meanwhile. From version 4 on, [a verdict](verdicts-on-the-second-zone.md) closes that gap.

@@ -2,6 +2,7 @@ package io.isochron.catalog;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.ProbeReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,11 @@ public record LogZones(List<Node> members, List<Node> spares) {
         || FailureDomains.of(state) == FailureDomains.MACHINES;
   }
 
+  /** Whether any member has a zone. */
+  public boolean areNamed() {
+    return members.stream().anyMatch(member -> !member.zone().isEmpty());
+  }
+
   /** Whether a majority may be on disks in one zone, though there are members elsewhere. */
   private boolean isLopsided() {
     for (Node member : members) {
@@ -76,9 +82,26 @@ public record LogZones(List<Node> members, List<Node> spares) {
    * arithmetic, since the voters differ from the members while they change.
    */
   public boolean areEnough(Predicate<Node> holders) {
-    return members.stream().allMatch(member -> member.zone().isEmpty())
+    return !areNamed()
         || !FailureDomains.ZONES.areSpread(members)
         || FailureDomains.ZONES.areSpread(members.stream().filter(holders).toList());
+  }
+
+  /** Whether these voters could commit an entry that is in too few zones. */
+  public boolean mayCommitInOne(ProbeReply.Electorate voters) {
+    if (areEnough(_ -> false)) {
+      return false;
+    }
+    // A voter that has yet to start as a node is in no zone that counts.
+    return members.stream()
+        .map(Node::zone)
+        .filter(zone -> !zone.isEmpty())
+        .anyMatch(
+            zone ->
+                voters.carries(
+                    voter ->
+                        members.stream()
+                            .noneMatch(it -> it.name().equals(voter) && !it.zone().equals(zone))));
   }
 
   /** Whether a commit could be acknowledged now, as far as the catalog knows. */

@@ -21,9 +21,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls whether every connection is encrypted, as it must be off loopback
  * @param cold where cold history goes, if anywhere
+ * @param startWithMemberAbsent whether four of five catalog members may start without the fifth
  */
 public record ClusterConfig(
-    boolean tls, @Nullable ColdConfig cold, CopyPace pace, List<NodeConfig> nodes) {
+    boolean tls,
+    @Nullable ColdConfig cold,
+    CopyPace pace,
+    boolean startWithMemberAbsent,
+    List<NodeConfig> nodes) {
   private static final String LOOPBACK = "127.0.0.1";
   private static final Pattern HOST = Pattern.compile("[A-Za-z0-9:][A-Za-z0-9_.:-]{0,252}");
   private static final Pattern LOOPBACK_HOSTS =
@@ -35,6 +40,19 @@ public record ClusterConfig(
 
   public ClusterConfig(boolean tls, @Nullable ColdConfig cold, List<NodeConfig> nodes) {
     this(tls, cold, CopyPace.DEFAULT, nodes);
+  }
+
+  public ClusterConfig(
+      boolean tls, @Nullable ColdConfig cold, CopyPace pace, List<NodeConfig> nodes) {
+    this(tls, cold, pace, false, nodes);
+  }
+
+  public ClusterConfig startingWithMemberAbsent() {
+    return new ClusterConfig(tls, cold, pace, true, nodes);
+  }
+
+  public ClusterConfig withNodes(List<NodeConfig> others) {
+    return new ClusterConfig(tls, cold, pace, startWithMemberAbsent, others);
   }
 
   /** A cluster on this machine, whose gateways take clients on the first ports. */
@@ -184,12 +202,11 @@ public record ClusterConfig(
     Map<String, NodeConfig> byName = new LinkedHashMap<>();
     nodes.forEach(old -> byName.put(old.name(), old));
     byName.put(node.name(), node);
-    return new ClusterConfig(tls, cold, pace, List.copyOf(byName.values()));
+    return withNodes(List.copyOf(byName.values()));
   }
 
   public ClusterConfig without(String name) {
-    return new ClusterConfig(
-        tls, cold, pace, nodes.stream().filter(node -> !node.name().equals(name)).toList());
+    return withNodes(nodes.stream().filter(node -> !node.name().equals(name)).toList());
   }
 
   /** Refuses a cluster that could not work, or would not be safe. */

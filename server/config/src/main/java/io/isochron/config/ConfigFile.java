@@ -20,6 +20,7 @@ import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 /** A {@code cluster.yaml}, and the files that belong beside it. */
 public record ConfigFile(Path path) {
   private static final int VERSION = 1;
+  private static final String MEMBER_ABSENT = "start_with_member_absent";
   private static final Duration LOCK_PATIENCE = Duration.ofMinutes(5);
 
   public ConfigFile {
@@ -63,6 +64,7 @@ public record ConfigFile(Path path) {
             top.flag("tls"),
             top.has("cold") ? cold(top.section("cold")) : null,
             CopyPace.read(top),
+            top.has(MEMBER_ABSENT) && top.flag(MEMBER_ABSENT),
             nodes.names().stream().map(name -> node(name, nodes.section(name))).toList());
     top.finish();
     config.check();
@@ -122,6 +124,9 @@ public record ConfigFile(Path path) {
       top.put("cold", config.cold().keys());
     }
     top.putAll(config.pace().keys());
+    if (config.startWithMemberAbsent()) {
+      top.put(MEMBER_ABSENT, true);
+    }
     top.put("nodes", nodes);
     String text =
         new Dump(DumpSettings.builder().setDefaultFlowStyle(FlowStyle.BLOCK).build())

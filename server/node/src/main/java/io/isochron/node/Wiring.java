@@ -149,7 +149,8 @@ public final class Wiring {
                   node.name(),
                   listedMembers(),
                   folder.path().resolve("catalog"),
-                  supervision().healing().earliest()),
+                  supervision().healing().earliest(),
+                  config.startWithMemberAbsent()),
               network,
               scheduler);
       health.consult(member::trouble);
@@ -225,12 +226,18 @@ public final class Wiring {
 
   /** A spare has no time to go by until it is called. */
   private void superviseOnceRunning(CatalogMember member, Catalog catalog, Network peers) {
-    HealthCalls.answerPings(peers, catalog);
+    HealthCalls.answerPings(peers, catalog, member::unfitness);
     scheduler.start(
         () -> {
           Futures.join(member.clusterId());
           Supervisor.start(
-              supervision(), catalog, peers, scheduler, member.clock(), member::isLeader);
+              supervision(),
+              catalog,
+              peers,
+              scheduler,
+              member.clock(),
+              member::isLeader,
+              member::unfitness);
         });
   }
 

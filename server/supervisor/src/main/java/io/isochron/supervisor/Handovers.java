@@ -47,7 +47,7 @@ final class Handovers implements Plan.Copies {
   @Override
   public boolean isBuilt(Table table, int shard, Node holder) {
     HealthCalls.CopyReport copy = watch.serving(holder, new CopyId(table.id(), shard));
-    return copy != null && copy.applied() >= table.shards().get(shard).released();
+    return copy != null && copy.isWhole(table.shards().get(shard));
   }
 
   @Override

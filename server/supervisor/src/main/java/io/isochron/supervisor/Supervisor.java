@@ -16,9 +16,11 @@ import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Watches the nodes, releases stages, replaces lost copies, balances the nodes, compares the
@@ -42,7 +44,20 @@ public final class Supervisor {
       Scheduler scheduler,
       InstantSource clock,
       BooleanSupplier isLeader) {
-    HealthCalls.answerPings(network, catalog);
+    start(settings, catalog, network, scheduler, clock, isLeader, Optional::empty);
+  }
+
+  /** The same, beside a member that says why it cannot vote, whenever it cannot. */
+  public static void start(
+      SupervisorSettings settings,
+      Catalog catalog,
+      Network network,
+      Scheduler scheduler,
+      InstantSource clock,
+      BooleanSupplier isLeader,
+      Supplier<Optional<String>> unfitness) {
+    HealthCalls.answerPings(network, catalog, unfitness);
+
     Peers peers = new Peers(catalog, network, scheduler);
     // A node that only this member cannot reach is not down.
     Peers anyWay =

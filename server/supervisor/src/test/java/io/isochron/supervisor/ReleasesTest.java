@@ -109,7 +109,8 @@ class ReleasesTest {
     }
     for (String name : PRESENT) {
       HealthCalls.Report report =
-          new HealthCalls.Report(node(name).currentBoot(), 0, false, copies, null, null, null);
+          new HealthCalls.Report(
+              node(name).currentBoot(), 0, false, copies, null, null, null, null);
       wires
           .attach(world.newProcess(name), name)
           .serve(HealthCalls.REPORT, _ -> CompletableFuture.completedFuture(report));

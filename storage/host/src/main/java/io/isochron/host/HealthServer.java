@@ -1,6 +1,7 @@
 package io.isochron.host;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
@@ -72,7 +73,8 @@ final class HealthServer {
         copies.report(),
         copies.holdUp().orElse(null),
         engine.shortage().orElse(null),
-        diskWatch.outlook());
+        diskWatch.outlook(),
+        Format.written() >= 4 ? stages.refusal() : null);
   }
 
   private HealthCalls.Sizes sizes() {

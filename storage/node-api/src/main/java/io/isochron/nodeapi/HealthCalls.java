@@ -2,6 +2,9 @@ package io.isochron.nodeapi;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.Shard;
+import io.isochron.core.bytes.Since;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
@@ -9,7 +12,9 @@ import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Requests about how nodes and copies are doing. Their answers are soft state, kept in no log. */
@@ -59,6 +64,7 @@ public final class HealthCalls {
    * @param holdUp the error or the cap that keeps its copies from applying faster, if any
    * @param shortage what its engine lacks to serve at its usual speed, if anything
    * @param disk null if its copies are on a server's disk
+   * @param refusal why it takes no new stage, if it does not and the cluster's version can say so
    */
   public record Report(
       Boot boot,
@@ -67,7 +73,8 @@ public final class HealthCalls {
       Map<CopyId, CopyReport> copies,
       @Nullable String holdUp,
       @Nullable String shortage,
-      @Nullable DiskOutlook disk) {}
+      @Nullable DiskOutlook disk,
+      @Since(4) @Nullable String refusal) {}
 
   /**
    * How soon an engine node's disk will be too full for a write.
@@ -102,7 +109,12 @@ public final class HealthCalls {
   public record Sizes(Map<CopyId, Long> bytes, long freeBytes, Engine.@Nullable Memory memory) {}
 
   /** How far one copy has got. Both deltas are 0 unless it is serving. */
-  public record CopyReport(Condition condition, long applied, long durable) {}
+  public record CopyReport(Condition condition, long applied, long durable) {
+    /** Whether it serves, and lacks nothing but changes whose stages are still kept. */
+    public boolean isWhole(Shard shard) {
+      return condition == Condition.SERVING && applied >= shard.released();
+    }
+  }
 
   public enum Condition {
     /** Being opened, so what it holds is not known yet. */
@@ -122,6 +134,18 @@ public final class HealthCalls {
   private HealthCalls() {}
 
   public static void answerPings(Network network, Catalog catalog) {
-    network.serve(PING, _ -> CompletableFuture.completedFuture(catalog.boot()));
+    answerPings(network, catalog, Optional::empty);
+  }
+
+  /** A node that cannot do its work refuses, and so counts as down everywhere. */
+  public static void answerPings(
+      Network network, Catalog catalog, Supplier<Optional<String>> unfitness) {
+    network.serve(
+        PING,
+        _ ->
+            unfitness
+                .get()
+                .map(why -> CompletableFuture.<Boot>failedFuture(SqlState.UNAVAILABLE.error(why)))
+                .orElseGet(() -> CompletableFuture.completedFuture(catalog.boot())));
   }
 }

@@ -203,7 +203,7 @@ class LostNodeTest {
               });
           Network impostor = scene.network.attach((SimProcess) scene.clock, kin.address());
           HealthCalls.Report alive =
-              new HealthCalls.Report(kin.currentBoot(), 0, false, Map.of(), null, null, null);
+              new HealthCalls.Report(kin.currentBoot(), 0, false, Map.of(), null, null, null, null);
           impostor.serve(HealthCalls.REPORT, _ -> CompletableFuture.completedFuture(alive));
           impostor.serve(
               ReadCalls.OPEN_SCAN,

@@ -40,7 +40,7 @@ final class PowerCuts {
   static void play(Run run) throws IOException, SQLException {
     Map<String, Integer> nodes = new HashMap<>(Map.of(CATALOG, 5));
     nodes.putAll(run.options.nodes);
-    Rig rig = run.layOut(nodes, true, node -> node);
+    Rig rig = run.layOut(run.configure(nodes, node -> node).startingWithMemberAbsent(), true);
     try (PowerSupply power = new PowerSupply(rig)) {
       power.mountDisks();
       rig.up();

@@ -79,7 +79,7 @@ final class NewCluster {
     ClusterConfig earlier = target.file().read();
     return !isShaped || addresses(asked).equals(addresses(earlier))
         ? earlier
-        : new ClusterConfig(earlier.tls(), earlier.cold(), earlier.pace(), asked.nodes());
+        : earlier.withNodes(asked.nodes());
   }
 
   private static Map<String, Address> addresses(ClusterConfig config) {

@@ -160,7 +160,7 @@ public final class CatalogAdmin {
                   && preview.nodes().stream().anyMatch(it -> it.name().equals(name))) {
                 voters.put(name, address);
               }
-              if (status == null || status.log() == null) {
+              if (status == null || status.hasLostBeyond(preview.last())) {
                 unheard.add(name);
               }
             });

@@ -2,7 +2,9 @@ package io.isochron.catalog.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -25,13 +27,14 @@ import org.slf4j.LoggerFactory;
  * acknowledged.
  *
  * <p>There are three ways through, and {@code docs/start-gate.md} argues each: a leader commits a
- * new entry without this member, every other member says how far it has got, or all but a few do so
- * behind a {@link TermFence}.
+ * new entry without this member, every other member says how far it has got, or, if the operator
+ * allows it, all but a few do so behind a {@link TermFence}.
  */
 final class Gate {
   private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
 
   private final String self;
+  private final boolean startsWithMemberAbsent;
   private final Peers peers;
   private final TermFence fence;
 
@@ -57,9 +60,10 @@ final class Gate {
       RaftImage best, MemberStatus.Log log, Set<String> silent, Set<String> empty, long term) {}
 
   /** Is given the means to store a term at this member. */
-  Gate(String self, Peers peers, Consumer<MemberMethods.RaiseTerm> raiseOwn) {
+  Gate(MemberSettings settings, Peers peers, Consumer<MemberMethods.RaiseTerm> raiseOwn) {
+    self = settings.name();
+    startsWithMemberAbsent = settings.startsWithMemberAbsent();
     fence = new TermFence(self, peers, raiseOwn);
-    this.self = self;
     this.peers = peers;
   }
 
@@ -70,6 +74,39 @@ final class Gate {
    *     otherwise what the member has to wait for
    */
   Verdict pass(MemberStatus own, @Nullable RaftImage stored) {
+    Verdict verdict = decide(own, stored);
+    if (stored != null && verdict instanceof Verdict.Start(RaftImage image)) {
+      requireKept(stored, image);
+    }
+    return verdict;
+  }
+
+  /** Only a recovery may take committed entries from a log. */
+  private void requireKept(RaftImage stored, RaftImage next) {
+    CatalogState committed = stored.committedState();
+    if (!committed
+        .lineage()
+        .recoveries()
+        .containsAll(next.committedState().lineage().recoveries())) {
+      return;
+    }
+    if (next.endOfTerm(stored.snapshot().position().term()) < committed.index()) {
+      throw waiting(
+          "the operator: %s has committed entries that the others lack, up to delta %d at least; to keep them, stop all members, set aside the others' folders and run `cluster recover`; to give them up, set aside this one's"
+              .formatted(self, committed.lastDelta()));
+    }
+    long kept = next.endOfTerm(stored.last().term());
+    if (kept < stored.last().index()
+        && next.last().term() - stored.last().term() >= TermFence.GAP) {
+      LOG.warn(
+          "The others started without {}, and may lack its entries {} to {}; those are given up, and may have committed if two of their disks were old",
+          self,
+          kept + 1,
+          stored.last().index());
+    }
+  }
+
+  private Verdict decide(MemberStatus own, @Nullable RaftImage stored) {
     Map<String, MemberStatus> others = peers.survey(own.acquaintances().values());
     others.values().removeIf(status -> status.name().equals(self));
     introduce(own, others);
@@ -146,7 +183,11 @@ final class Gate {
       throw waiting(
           "%s to answer; if gone for good, run `cluster recover`".formatted(census.silent));
     }
-    if (!census.log.unused() && census.log.voters().couldCommitAlone(census.empty)) {
+    boolean isUnused =
+        census.log.unused()
+            && Stream.concat(Stream.of(own), others.values().stream())
+                .allMatch(it -> it.lostThrough() == null);
+    if (!isUnused && census.log.voters().couldCommitAlone(census.empty)) {
       throw waiting(
           "`cluster recover`: %s have lost their data, and may have held deltas that no other member has"
               .formatted(census.empty));
@@ -154,10 +195,15 @@ final class Gate {
     return new Verdict.Start(census.best.inTermAtLeast(census.term));
   }
 
-  /** A member that the log does not know may be one of many that old disks hide. */
+  /**
+   * A member that the log does not know may be one of many that old disks hide. Before version 4,
+   * none can say that its log is damaged.
+   */
   private boolean mayStartWithout(Census census) {
     Voters voters = census.log.voters();
-    return !census.silent.isEmpty()
+    return startsWithMemberAbsent
+        && Format.written() >= 4
+        && !census.silent.isEmpty()
         && !census.log.unused()
         && voters.all().containsKey(self)
         && requireNonNull(lastRoll).present().containsAll(census.silent)
@@ -197,7 +243,7 @@ final class Gate {
     Set<String> silent = lastRoll.missingFrom(statuses);
     Set<String> empty =
         statuses.stream()
-            .filter(status -> status.log() == null)
+            .filter(status -> status.hasLostBeyond(image.last()))
             .map(MemberStatus::name)
             .collect(Collectors.toCollection(TreeSet::new));
     long term = statuses.stream().mapToLong(MemberStatus::term).max().orElseThrow();

@@ -17,6 +17,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +55,19 @@ final class LogFiles {
       }
     }
     return log.entries;
+  }
+
+  /**
+   * How far the log reached before it was damaged, if that is beyond the last entry that can be
+   * read.
+   */
+  static @Nullable Position lostThrough(Path folder, Position last) {
+    return segments(folder).reversed().stream()
+        .flatMap(segment -> LogDamage.reachOf(segment).stream())
+        .findFirst()
+        .map(reach -> reach.term() == 0 ? new Position(last.term(), reach.index()) : reach)
+        .filter(last::isBefore)
+        .orElse(null);
   }
 
   private static List<LogSegmentPath> segments(Path folder) {

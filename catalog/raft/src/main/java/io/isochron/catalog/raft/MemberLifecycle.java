@@ -152,7 +152,7 @@ final class MemberLifecycle implements AutoCloseable {
     }
     return switch (phase) {
       case Running(RatisLog log) -> log.status();
-      case Waiting waiting -> status(waiting);
+      case Waiting waiting -> status(waiting).forOthers();
       case Silent _ -> throw notRunning();
     };
   }
@@ -165,7 +165,8 @@ final class MemberLifecycle implements AutoCloseable {
         waiting.log(),
         false,
         waitingFor,
-        new TreeMap<>(listed));
+        new TreeMap<>(listed),
+        waiting.stored().lostThrough());
   }
 
   void meet(CatalogMethods.Introduction introduction) {
@@ -211,7 +212,7 @@ final class MemberLifecycle implements AutoCloseable {
   }
 
   private void waitAtGate() {
-    Gate gate = new Gate(settings.name(), peers, this::raiseTerm);
+    Gate gate = new Gate(settings, peers, this::raiseTerm);
     while (phase instanceof Waiting waiting) {
       try {
         switch (pass(gate, waiting)) {

@@ -14,6 +14,8 @@ import java.util.Map;
  * @param snapshotEntries how many log entries lie between snapshots
  * @param segmentDeltas how many deltas one file of the history holds; the same on every member
  * @param replaceAfter how long another member may be away before a spare takes its vote
+ * @param startsWithMemberAbsent whether it may bet that at most one disk is old, and so pass its
+ *     gate behind a {@link TermFence}
  */
 public record MemberSettings(
     String name,
@@ -21,9 +23,15 @@ public record MemberSettings(
     Path folder,
     int snapshotEntries,
     int segmentDeltas,
-    Duration replaceAfter) {
+    Duration replaceAfter,
+    boolean startsWithMemberAbsent) {
   public MemberSettings(
-      String name, Map<String, String> listed, Path folder, Duration replaceAfter) {
-    this(name, listed, folder, 10_000, History.SEGMENT_DELTAS, replaceAfter);
+      String name,
+      Map<String, String> listed,
+      Path folder,
+      Duration replaceAfter,
+      boolean startsWithMemberAbsent) {
+    this(
+        name, listed, folder, 10_000, History.SEGMENT_DELTAS, replaceAfter, startsWithMemberAbsent);
   }
 }

@@ -2,6 +2,8 @@ package io.isochron.catalog.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.core.bytes.Format;
+import io.isochron.core.bytes.Since;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param log null if its folder is empty or damaged beyond use
  * @param waitingFor why its Raft has not started; null once it has
  * @param listed as in its {@link MemberSettings}, and at its gate those that others have introduced
+ * @param lostThrough how far its log reached at least, if damage has shortened it
  */
 public record MemberStatus(
     String name,
@@ -25,7 +28,8 @@ public record MemberStatus(
     @Nullable Log log,
     boolean leads,
     @Nullable String waitingFor,
-    Map<String, String> listed) {
+    Map<String, String> listed,
+    @Since(4) @Nullable Position lostThrough) {
 
   /**
    * Where a log ends.
@@ -48,6 +52,18 @@ public record MemberStatus(
       all.putAll(log.voters().all());
     }
     return all;
+  }
+
+  /** Whether it is known to have lost entries that a log which ends here may lack. */
+  boolean hasLostBeyond(Position last) {
+    return log == null || lostThrough != null && last.isBefore(lostThrough);
+  }
+
+  /** As the cluster's version can send it. */
+  MemberStatus forOthers() {
+    return Format.written() >= 4
+        ? this
+        : new MemberStatus(name, clusterId, term, log, leads, waitingFor, listed, null);
   }
 
   Log requireLog() {

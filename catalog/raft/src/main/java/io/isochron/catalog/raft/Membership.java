@@ -3,12 +3,14 @@ package io.isochron.catalog.raft;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.AgreedTime;
 import io.isochron.catalog.state.Node;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.locks.Lock;
 
 /**
  * Adds and removes voters, at the leader. Each change can be repeated, and finishes what an earlier
@@ -16,6 +18,49 @@ import java.util.TreeMap;
  */
 record Membership(RatisLog log, Peers peers, AgreedTime clock) {
   void add(Node member) {
+    alone(() -> seat(member));
+  }
+
+  void remove(String name) {
+    Node listed = log.replica().state().nodes().get(name);
+    if (listed == null || !listed.spare()) {
+      alone(() -> unseat(name));
+      return;
+    }
+    // Asking again would remove a voter, where the operator meant a spare.
+    boolean isIdle = !log.voters().all().containsKey(name) && tryAlone(() -> unseat(name));
+    if (!isIdle) {
+      throw SqlState.OBJECT_IN_USE.error(
+          "%s was not removed, since a spare is changing places with a member; see in sys.nodes which of them then votes"
+              .formatted(name));
+    }
+  }
+
+  /** Makes a change, unless another is under way. */
+  void alone(Runnable change) {
+    if (!tryAlone(change)) {
+      throw anotherChange();
+    }
+  }
+
+  private boolean tryAlone(Runnable change) {
+    Lock lock = log.changeOfMembers();
+    if (!lock.tryLock()) {
+      return false;
+    }
+    try {
+      change.run();
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static IsochronException anotherChange() {
+    return SqlState.NODE_UNREACHABLE.error("another change of members is under way; ask again");
+  }
+
+  private void seat(Node member) {
     if (!member.role().equals(Node.CATALOG)) {
       throw SqlState.INVALID_PARAMETER.error(
           "\"%s\" does not have the role %s".formatted(member.name(), Node.CATALOG));
@@ -36,7 +81,7 @@ record Membership(RatisLog log, Peers peers, AgreedTime clock) {
     Futures.join(log.changeVoters(voters, wanted));
   }
 
-  void remove(String name) {
+  private void unseat(String name) {
     Map<String, String> voters = settledVoters();
     Node listed = log.replica().state().nodes().get(name);
     if (listed != null && !listed.role().equals(Node.CATALOG)) {
@@ -63,11 +108,11 @@ record Membership(RatisLog log, Peers peers, AgreedTime clock) {
   /**
    * After a barrier, so that a change which an earlier attempt logged is known to have committed.
    */
-  private Map<String, String> settledVoters() {
+  Map<String, String> settledVoters() {
     Voters voters = log.voters();
     commit(new Request.Barrier());
-    if (!voters.former().isEmpty()) {
-      throw SqlState.NODE_UNREACHABLE.error("another change of members is under way; ask again");
+    if (!voters.former().isEmpty() || !voters.hasSameMembers(log.voters())) {
+      throw anotherChange();
     }
     return voters.current();
   }

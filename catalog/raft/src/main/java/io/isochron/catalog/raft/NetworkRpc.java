@@ -164,6 +164,16 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   }
 
   /**
+   * At a leader, whether a member's Raft has answered it within this time, or has not had that
+   * long.
+   */
+  boolean hasHeard(String member, Duration within) {
+    FollowerInfo follower = followers.get(member);
+    return follower == null
+        || follower.getLastRpcResponseTime().elapsedTimeMs() < within.toMillis();
+  }
+
+  /**
    * Whether this member has lately told a leader that it holds all which that one had committed.
    */
   boolean keepsUp() {

@@ -43,10 +43,15 @@ final class RaftFolder {
    *
    * @param clusterId null if it was empty
    * @param image null if it was empty or had no intact snapshot
+   * @param lostThrough as in {@link MemberStatus}
    */
-  record Contents(@Nullable UUID clusterId, long term, @Nullable RaftImage image) {
+  record Contents(
+      @Nullable UUID clusterId,
+      long term,
+      @Nullable RaftImage image,
+      @Nullable Position lostThrough) {
     static Contents of(RaftImage image) {
-      return new Contents(image.clusterId(), image.term(), image);
+      return new Contents(image.clusterId(), image.term(), image, null);
     }
   }
 
@@ -94,7 +99,7 @@ final class RaftFolder {
                 .filter(GROUP.asMatchPredicate())
                 .findFirst();
     if (group.isEmpty()) {
-      return new Contents(null, 0, null);
+      return new Contents(null, 0, null, null);
     }
     UUID clusterId = UUID.fromString(group.get());
     Path folder = storage().resolve(group.get());
@@ -103,13 +108,15 @@ final class RaftFolder {
     try {
       Snapshot snapshot = new SnapshotFolder(folder, clusterId).load();
       RaftImage image = new RaftImage(term, snapshot, LogFiles.read(current, snapshot.position()));
-      return Contents.of(image.inTermAtLeast(image.last().term()));
+      image = image.inTermAtLeast(image.last().term());
+      return new Contents(
+          image.clusterId(), image.term(), image, LogFiles.lostThrough(current, image.last()));
     } catch (IsochronException e) {
       if (e.state() != SqlState.DAMAGED) {
         throw e;
       }
       LOG.warn("The catalog will be copied from another member: {}", e.getMessage());
-      return new Contents(clusterId, term, null);
+      return new Contents(clusterId, term, null, null);
     }
   }
 

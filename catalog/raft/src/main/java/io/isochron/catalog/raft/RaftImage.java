@@ -1,5 +1,7 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Lineage;
 import io.isochron.core.error.SqlState;
 import java.util.List;
 import java.util.UUID;
@@ -16,7 +18,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
  */
 record RaftImage(long term, Snapshot snapshot, List<byte[]> entries) {
   UUID clusterId() {
-    return snapshot.replica().machine().state().clusterId();
+    return committedState().clusterId();
   }
 
   RaftImage inTermAtLeast(long other) {
@@ -42,7 +44,27 @@ record RaftImage(long term, Snapshot snapshot, List<byte[]> entries) {
     return new MemberStatus.Log(last(), voters, snapshot.seed() && entries.isEmpty());
   }
 
-  private static LogEntryProto decode(byte[] entry) {
+  /** That of its snapshot, all of which has committed. */
+  CatalogState committedState() {
+    return snapshot.replica().machine().state();
+  }
+
+  /** No entry of this term or an earlier one changes this log's state after that index. */
+  long endOfTerm(long ended) {
+    if (snapshot.position().term() <= ended) {
+      return decodedEntries()
+          .filter(entry -> entry.getTerm() <= ended)
+          .mapToLong(LogEntryProto::getIndex)
+          .reduce(snapshot.position().index(), Math::max);
+    }
+    return committedState().lineage().stretches().stream()
+        .filter(stretch -> stretch.term() > ended)
+        .mapToLong(Lineage.Stretch::afterIndex)
+        .findFirst()
+        .orElse(committedState().index());
+  }
+
+  static LogEntryProto decode(byte[] entry) {
     try {
       return LogEntryProto.parseFrom(entry);
     } catch (InvalidProtocolBufferException e) {

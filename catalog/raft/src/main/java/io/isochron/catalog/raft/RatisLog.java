@@ -31,6 +31,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.ratis.conf.RaftProperties;
@@ -66,6 +68,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
   /** How many elections in a row a quiet log may show. It bounds the work of a probe. */
   private static final int MOST_NO_OPS = 8;
 
+  private static final Duration LONGEST_ALONE = Duration.ofSeconds(3);
   private static final Duration HANDOVER = Duration.ofSeconds(2);
   private static final Duration BETWEEN_FETCHES = Duration.ofMillis(500);
   private static final Duration CLOSING = Duration.ofSeconds(20);
@@ -77,12 +80,15 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final Beacon beacon = Beacon.create();
   private final RatisMachine machine;
   private final Installs installs;
+  private final ZoneVerdicts verdicts;
   private final NetworkRpc rpc;
+  private final ElectionTimeouts pace;
   private final Consumer<Throwable> onBadDisk;
   private final BiConsumer<RatisLog, Throwable> onDismissal;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
+  private final Lock changeOfMembers = new ReentrantLock();
   private final AtomicLong calls = new AtomicLong();
   private final AtomicBoolean stopped = new AtomicBoolean();
 
@@ -123,7 +129,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
             (file, from) -> fetchPatiently(history, file, from),
             this::fail);
     RaftProperties properties = RatisSettings.of(storage, settings.snapshotEntries());
-    ElectionTimeouts pace = new ElectionTimeouts(properties);
+    pace = new ElectionTimeouts(properties);
     installs =
         new Installs(
             machine, new LocalDisk(folder.resolve(RaftStorageDirectory.TMP_DIR_NAME), clusterId));
@@ -166,9 +172,27 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     pace.govern(division);
     RatisInternals.answerFromTheLog(division, machine::isLogThread);
     machine.follow(division.getRaftLog());
+    verdicts = new ZoneVerdicts(this, machine.held(), pace, scheduler);
+    machine.whenHeld(verdicts::wake);
     int segmentBytes = RatisSettings.segmentBytes(settings.snapshotEntries());
     Erasure erasure = new Erasure(this, division.getRaftLog(), machine, scheduler, segmentBytes);
     scheduler.start(() -> eraseUntilStopped(erasure));
+    scheduler.start(this::stepDownWheneverAlone);
+  }
+
+  /** Ratis looks for its majority only once it has had nothing to do for a whole timeout. */
+  private void stepDownWheneverAlone() {
+    for (; !stopped.get(); scheduler.sleep(LONGEST_ALONE.dividedBy(10))) {
+      if (isLeader() && !hearsMajority()) {
+        LOG.warn("{} steps down, since no majority of the members answers it", name());
+        scheduler.awaitDone(transfer(null), HANDOVER);
+      }
+    }
+  }
+
+  private boolean hearsMajority() {
+    Duration lately = LONGEST_ALONE.plus(pace.slack());
+    return voters().names().carries(voter -> voter.equals(name()) || rpc.hasHeard(voter, lately));
   }
 
   /** Ratis closes its log after a failed write, and its own threads then throw. */
@@ -248,6 +272,11 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     return server.getId().toString();
   }
 
+  /** Held while this leader changes the voters or the catalog's list of members. */
+  Lock changeOfMembers() {
+    return changeOfMembers;
+  }
+
   Replica replica() {
     return replica;
   }
@@ -259,6 +288,11 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public CompletableFuture<Outcome> append(Entry entry) {
+    return commit(verdicts.mark(entry)).thenCompose(RatisMachine.Answer::outcome);
+  }
+
+  /** Completes once an entry has committed, which may be before it runs. */
+  CompletableFuture<RatisMachine.Answer> commit(Entry entry) {
     byte[] bytes = entry.encode();
     if (bytes.length > LARGEST_ENTRY_BYTES) {
       return CompletableFuture.failedFuture(
@@ -278,7 +312,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     // The division takes the request on this thread, where the server would hand it to another.
     return askHere(
             () -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
-        .thenApply(reply -> ((RatisMachine.Answer) reply.getMessage()).outcome());
+        .thenApply(reply -> (RatisMachine.Answer) reply.getMessage());
   }
 
   /**
@@ -368,6 +402,11 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   CompletableFuture<?> handOverTo(String member) {
+    return transfer(RaftPeerId.valueOf(member));
+  }
+
+  /** With no successor, this member only steps down. */
+  private CompletableFuture<?> transfer(@Nullable RaftPeerId successor) {
     return ask(
         () ->
             server.transferLeadershipAsync(
@@ -376,7 +415,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
                     server.getId(),
                     group(),
                     calls.incrementAndGet(),
-                    RaftPeerId.valueOf(member),
+                    successor,
                     HANDOVER.toMillis())));
   }
 
@@ -480,9 +519,10 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
         replica.clusterId(),
         term(),
         new MemberStatus.Log(last, voters(), machine.isSeed(last)),
-        isLeader(),
+        isLeader() && hearsMajority(),
         null,
-        listed);
+        listed,
+        null);
   }
 
   /** This member's Raft state at one moment. May wait for the disk. */

@@ -10,6 +10,7 @@ import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Locks;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /** Lets Ratis drive a {@link Replica}: applying entries, and taking and installing snapshots. */
 final class RatisMachine extends BaseStateMachine {
   /** An outcome on its way to the caller. It never leaves the process, so it needs no bytes. */
-  record Answer(Outcome outcome) implements Message {
+  record Answer(CompletableFuture<Outcome> outcome) implements Message {
     @Override
     public ByteString getContent() {
       return ByteString.EMPTY;
@@ -49,6 +50,7 @@ final class RatisMachine extends BaseStateMachine {
   private final RatisFolder folder;
   private final History.Source history;
   private final Consumer<Throwable> failed;
+  private final HeldEntries held = new HeldEntries();
 
   /** The index of the seed that this run began at, or -1. */
   private final long seedIndex;
@@ -75,6 +77,7 @@ final class RatisMachine extends BaseStateMachine {
 
   private volatile long lastPurge;
   private volatile LongSupplier committed = () -> 0;
+  private volatile Runnable onHeld = () -> {};
   private volatile boolean closed;
 
   /** A snapshot could not be loaded, so the member is stopping and applies nothing more. */
@@ -83,6 +86,7 @@ final class RatisMachine extends BaseStateMachine {
   private Voters voters;
   private volatile boolean reloading;
   private volatile long ledTerm = -1;
+  private volatile long takenTerm = -1;
   private volatile @Nullable Thread logThread;
 
   /** The replica must already be restored to {@code start}, which the folder holds. */
@@ -127,6 +131,16 @@ final class RatisMachine extends BaseStateMachine {
 
   void follow(RaftLog log) {
     committed = log::getLastCommittedIndex;
+  }
+
+  HeldEntries held() {
+    return held;
+  }
+
+  /** Names what to do when entries may await a verdict from this member. It must not block. */
+  void whenHeld(Runnable action) {
+    onHeld = action;
+    action.run();
   }
 
   /** No entry after this index has purged a table. */
@@ -189,45 +203,75 @@ final class RatisMachine extends BaseStateMachine {
     if (broken) {
       return CompletableFuture.completedFuture(Message.EMPTY);
     }
-    LogEntryProto entry = transaction.getLogEntry();
-    return orFail(
-        () -> {
-          CatalogState before = replica.state();
-          Outcome outcome =
-              replica.apply(
-                  entry.getTerm(),
-                  entry.getIndex(),
-                  entry.getStateMachineLogEntry().getLogData().toByteArray(),
-                  committed.getAsLong());
-          updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-          if (replica.needsSpill()) {
-            beginSnapshot();
-          }
-          if (purges(before, replica.state())) {
-            lastPurge = entry.getIndex();
-          }
-          return CompletableFuture.completedFuture(new Answer(outcome));
-        });
+    return CompletableFuture.completedFuture(new Answer(take(transaction.getLogEntry())));
   }
 
   @Override
   public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto entry) {
     // With a snapshot, Ratis also passes on the leader's latest voters, committed or not, in term
     // 0.
-    if (term > 0) {
-      locked(
-          () -> {
-            voters = Voters.of(index, entry);
-            replica.skip(index);
-            return updateLastAppliedTermIndex(term, index);
-          });
+    if (term > 0 && !broken) {
+      var _ =
+          take(
+              LogEntryProto.newBuilder()
+                  .setTerm(term)
+                  .setIndex(index)
+                  .setConfigurationEntry(entry)
+                  .build());
     }
   }
 
-  /** Ratis calls this right after it has applied the entry that began this member's term. */
+  /** An entry of Raft's own counts as applied only in its turn. */
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {}
+
+  private CompletableFuture<Outcome> take(LogEntryProto entry) {
+    List<Runnable> answers = new ArrayList<>();
+    CompletableFuture<Outcome> outcome =
+        orFail(
+            () -> {
+              takenTerm = entry.getTerm();
+              CompletableFuture<Outcome> own = held.add(entry);
+              for (HeldEntries.Held next : held.release()) {
+                if (next.logged().hasConfigurationEntry()) {
+                  voters =
+                      Voters.of(next.logged().getIndex(), next.logged().getConfigurationEntry());
+                  replica.skip(next.logged().getIndex());
+                } else {
+                  Outcome answer = apply(next);
+                  answers.add(() -> next.outcome().complete(answer));
+                }
+                updateLastAppliedTermIndex(next.logged().getTerm(), next.logged().getIndex());
+              }
+              if (!held.isEmpty()) {
+                replica.announce();
+                onHeld.run();
+              }
+              return own;
+            });
+    answers.forEach(Runnable::run);
+    return outcome;
+  }
+
+  private Outcome apply(HeldEntries.Held entry) {
+    long index = entry.logged().getIndex();
+    CatalogState before = replica.state();
+    Outcome outcome =
+        replica.apply(entry.logged().getTerm(), index, entry.bytes(), committed.getAsLong());
+    if (replica.needsSpill()) {
+      beginSnapshot();
+    }
+    if (purges(before, replica.state())) {
+      lastPurge = index;
+    }
+    return outcome;
+  }
+
+  /** Ratis calls this right after it has passed on the entry that began this member's term. */
   @Override
   public void notifyLeaderReady() {
-    ledTerm = getLastAppliedTermIndex().getTerm();
+    ledTerm = takenTerm;
+    onHeld.run();
   }
 
   /** The last term in which this run has committed as the leader. */
@@ -343,6 +387,7 @@ final class RatisMachine extends BaseStateMachine {
         () -> {
           snapshots.syncInstalled();
           Snapshot snapshot = snapshots.load();
+          held.abandon();
           replica.restore(snapshot.replica(), history);
           voters = snapshot.voters();
           beginAt(snapshot);
@@ -371,6 +416,7 @@ final class RatisMachine extends BaseStateMachine {
   @Override
   public void close() {
     Locks.holding(saving, () -> closed = true);
+    held.abandon();
     failed.accept(
         SqlState.BAD_CONFIGURATION.error(
             "Raft has stopped: this member was removed from the catalog, or the log above says why"));

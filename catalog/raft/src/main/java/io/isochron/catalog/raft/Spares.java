@@ -180,9 +180,19 @@ final class Spares {
         }
         scheduler.sleep(LOOK_EVERY.dividedBy(5));
       }
-      mark(member, true);
-      Futures.join(log.changeVoters(voters, wanted));
-      mark(spare.name(), false);
+      membership.alone(
+          () -> {
+            boolean isAsPlanned = membership.settledVoters().equals(voters);
+            Set<String> listed = log.replica().state().nodes().keySet();
+            if (!isAsPlanned || !listed.contains(spare.name())) {
+              throw SqlState.UNAVAILABLE.error("the members have changed meanwhile");
+            }
+            if (listed.contains(member)) {
+              mark(member, true);
+            }
+            Futures.join(log.changeVoters(voters, wanted));
+            mark(spare.name(), false);
+          });
       failedAt.remove(spare.name());
     } finally {
       called = null;

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.raft.MemberMethods.RaiseTerm;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,7 +31,7 @@ class FourOfFiveTest {
    */
   @Test
   void fourStartWithTheDeltasThatOnlyOneOfThemStillHas() throws IOException {
-    try (Members members = new Members(root, FIVE, 20).form()) {
+    try (Members members = new Members(root, FIVE, 20).startingWithOneAbsent().form()) {
       Catalog catalog = members.join("gateway-1");
       members.commit(catalog, 5);
       String absent = members.leaderAmong(FIVE);
@@ -61,7 +63,7 @@ class FourOfFiveTest {
 
   @Test
   void twoStartBesideTwoThatRunAndTheAbsentLeaderCommitsNothingMore() {
-    try (Members members = new Members(root, FIVE, 20).form()) {
+    try (Members members = new Members(root, FIVE, 20).startingWithOneAbsent().form()) {
       Catalog catalog = members.join("gateway-1");
       long deltas = members.commit(catalog, 5);
       String absent = members.leaderAmong(FIVE);
@@ -83,7 +85,7 @@ class FourOfFiveTest {
 
   @Test
   void aTermThatAFenceGaveOutlastsARestart() {
-    try (Members members = new Members(root, FIVE, 20).form()) {
+    try (Members members = new Members(root, FIVE, 20).startingWithOneAbsent().form()) {
       UUID cluster = members.member("catalog-1").clusterId().join();
       members.stopAll(without(FIVE, "catalog-1"));
       for (long term : List.of(1000L, 2000L)) {
@@ -99,7 +101,7 @@ class FourOfFiveTest {
 
   @Test
   void fourWaitForTheFifthIfTwoOfThemHaveLostTheirData() {
-    try (Members members = new Members(root, FIVE, 20).form()) {
+    try (Members members = new Members(root, FIVE, 20).startingWithOneAbsent().form()) {
       Catalog catalog = members.join("gateway-1");
       long deltas = members.commit(catalog, 5);
       members.stopAll(FIVE);
@@ -117,7 +119,7 @@ class FourOfFiveTest {
    */
   @Test
   void fourWaitForTheFifthIfItHadBegunToRecoverTheCatalog() {
-    try (Members members = new Members(root, FIVE, 20).form()) {
+    try (Members members = new Members(root, FIVE, 20).startingWithOneAbsent().form()) {
       Catalog catalog = members.join("gateway-1");
       members.commit(catalog, 5);
       members.stopAll(FIVE);
@@ -134,5 +136,28 @@ class FourOfFiveTest {
             () -> catalog.submit(new Command.Tick(), members.within(Duration.ofSeconds(7))))
         .hasMessageContaining("not known yet");
     FIVE.subList(0, 4).forEach(name -> members.awaitWaitingFor(name, "to answer"));
+  }
+
+  @Test
+  void twoStartBesideABusyLeaderThatHasLostItsMajority() {
+    try (Members members = new Members(root, FIVE, 20).startingWithOneAbsent().form()) {
+      Catalog catalog = members.join("gateway-1");
+      long deltas = members.commit(catalog, 5);
+      String leader = members.leaderAmong(FIVE);
+      RatisLog log = members.member(leader).running();
+      List<String> restarted = without(FIVE, leader).subList(0, 2);
+      members.stopAll(without(FIVE, leader).subList(0, 3));
+
+      restarted.forEach(members::start);
+      members.await(
+          "both run",
+          () -> {
+            var _ = log.append(Entry.untimed(new Request.Barrier()));
+            members.rest(Duration.ofMillis(100));
+            return restarted.stream()
+                .allMatch(it -> members.member(it).lifecycle().log().isPresent());
+          });
+      members.assertHolds(catalog, deltas);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.disk.Disk;
 import java.io.IOException;
 import java.lang.reflect.AccessibleObject;
@@ -50,6 +51,13 @@ final class LogFaults {
         folder,
         "disk",
         Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, hooked));
+  }
+
+  /** Gives a state that the member's disk then has in a snapshot. */
+  static CatalogState saveSnapshot(CatalogMember member) {
+    CatalogState state = member.running().replica().state();
+    ((RatisMachine) field(member, "lifecycle.phase.log.machine")).saveSnapshot();
+    return state;
   }
 
   /** While this is held, a member whose log has failed has not yet closed Ratis. */

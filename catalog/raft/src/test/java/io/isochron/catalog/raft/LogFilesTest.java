@@ -11,6 +11,7 @@ import io.isochron.testkit.sim.SimWorld;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -73,5 +74,30 @@ class LogFilesTest {
             .containsExactlyElementsOf(entries.subList(0, kept.size()));
       }
     }
+  }
+
+  @Test
+  void damageIsToldFromATornEnd(@TempDir Path folder) throws IOException {
+    LogFiles.write(folder, image(List.of(entry(2), entry(3), entry(4))));
+    Path file = folder.resolve("log_inprogress_2");
+    byte[] whole = Files.readAllBytes(file);
+    int lastEntry = whole.length - Integer.BYTES - entry(4).length;
+
+    for (int at = 0; at < whole.length; at++) {
+      Files.write(file, Arrays.copyOf(Arrays.copyOf(whole, at), 4096));
+      assertThat(lostThrough(folder)).as("torn at byte %d", at).isNull();
+
+      byte[] damaged = Arrays.copyOf(whole, 4096);
+      damaged[at] ^= 0x40;
+      Files.write(file, damaged);
+      // A last record that claims to be longer looks just like a torn one.
+      if (at != lastEntry - 1) {
+        assertThat(lostThrough(folder)).as("damaged at byte %d", at).isEqualTo(new Position(2, 4));
+      }
+    }
+  }
+
+  private static Position lostThrough(Path folder) {
+    return LogFiles.lostThrough(folder, image(LogFiles.read(folder, START)).last());
   }
 }

@@ -64,7 +64,7 @@ public final class LongHistory {
 
   public static void main(String[] args) {
     long commits = Long.parseLong(args[1]);
-    MemberSettings usual = new MemberSettings("", Map.of(), Path.of(args[0]), Duration.ZERO);
+    MemberSettings usual = new MemberSettings("", Map.of(), Path.of(args[0]), Duration.ZERO, false);
     try (Members members =
         new Members(
             usual.folder(), Members.THREE, usual.snapshotEntries(), usual.segmentDeltas())) {

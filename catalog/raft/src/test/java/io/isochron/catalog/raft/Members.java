@@ -111,6 +111,8 @@ final class Members implements AutoCloseable {
   private final List<Throwable> unexpected = new CopyOnWriteArrayList<>();
   private final byte[] secret = UUID.randomUUID().toString().getBytes(UTF_8);
   private final Run operator;
+  private boolean startsWithOneAbsent;
+  private final Map<String, String> zones = new ConcurrentHashMap<>();
   private volatile BiPredicate<Method<?, ?>, Object> spared = (_, _) -> false;
 
   Members(Path root, List<String> founders, int snapshotEntries) {
@@ -162,7 +164,14 @@ final class Members implements AutoCloseable {
   }
 
   Node node(String name) {
-    return Node.of(name, name.substring(0, name.indexOf('-')), address(name), name);
+    return Node.of(name, name.substring(0, name.indexOf('-')), address(name), name)
+        .inZone(zones.getOrDefault(name, ""));
+  }
+
+  /** Before {@link #form}. */
+  Members inZone(String zone, String... names) {
+    Stream.of(names).forEach(name -> zones.put(name, zone));
+    return this;
   }
 
   List<Node> nodes() {
@@ -176,6 +185,15 @@ final class Members implements AutoCloseable {
     admin().bootstrap(nodes(), deadline());
     founders.forEach(this::awaitRunning);
     return this;
+  }
+
+  Members startingWithOneAbsent() {
+    startsWithOneAbsent = true;
+    return this;
+  }
+
+  void rest(Duration span) {
+    operator.scheduler.sleep(span);
   }
 
   Deadline deadline() {
@@ -213,7 +231,8 @@ final class Members implements AutoCloseable {
                 folder(name),
                 snapshotEntries,
                 segmentDeltas,
-                Duration.ofSeconds(1)),
+                Duration.ofSeconds(1),
+                startsWithOneAbsent),
             run,
             run.scheduler);
   }

@@ -3,14 +3,18 @@ package io.isochron.catalog.raft;
 import static io.isochron.catalog.raft.Members.THREE;
 import static io.isochron.catalog.raft.Members.without;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.LogZones;
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.Node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -121,5 +125,39 @@ class SparesTest {
     List<Node> besideX = List.of(Node.of("x2", Node.CATALOG, "x2", "x"));
     assertThat(Spares.best(besideX, three, "y")).isEmpty();
     assertThat(Spares.best(besideX, three, "x")).isPresent();
+  }
+
+  @Test
+  void aSpareThatIsTakingAVoteIsNotRemoved() {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Catalog catalog = members.join("gateway-1");
+      addSpare(members);
+      String dead = without(THREE, members.leaderAmong(THREE)).getFirst();
+      // The exchange begins, and cannot end until the spare hears from Raft.
+      members.spare((method, _) -> !method.name().startsWith("raft."));
+      members.cut(SPARE, THREE);
+      members.stop(dead);
+      members.await("the exchange has begun", () -> catalog.state().nodes().get(dead).spare());
+
+      assertThatThrownBy(() -> members.admin().removeMember(SPARE, members.deadline()))
+          .hasMessageContaining("is changing places");
+      members.heal();
+      awaitSpare(members, catalog, dead);
+    }
+  }
+
+  @Test
+  void aVoterThatTheCatalogDoesNotListLosesItsVoteToASpare() {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      addSpare(members);
+      String leader = members.leaderAmong(THREE);
+      String unlisted = without(THREE, leader).getFirst();
+      members.member(leader).running().append(Entry.untimed(new Request.Unseat(unlisted))).join();
+      members.stop(unlisted);
+
+      members.await(
+          "the spare has its vote",
+          () -> members.voters().equals(Set.copyOf(without(ALL, unlisted))));
+    }
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param format the cluster's version as the member that logged it knew it, so that a changed rule
  *     leaves old entries as they were; 0 for one of format 1 or 2
  * @param clocks null unless the member that logged it had compared its clock with the others'
+ * @param zone null if any majority that commits it is safe enough
  */
 public record Entry(
     Instant time,
@@ -25,7 +26,8 @@ public record Entry(
     @Since(2) boolean audited,
     @Since(2) long term,
     @Since(3) int format,
-    @Since(3) @Nullable ClockReading clocks) {
+    @Since(3) @Nullable ClockReading clocks,
+    @Since(4) @Nullable SecondZone zone) {
   private static final Codec<Entry> CODEC = Codec.versioned(Entry.class, "a catalog entry");
 
   public Entry(Instant time, Request request) {
@@ -33,15 +35,19 @@ public record Entry(
   }
 
   public Entry(Instant time, Request request, boolean audited, long term, int format) {
-    this(time, request, audited, term, format, null);
+    this(time, request, audited, term, format, null, null);
   }
 
   public Entry with(ClockReading reading) {
-    return new Entry(time, request, audited, term, format, reading);
+    return new Entry(time, request, audited, term, format, reading, zone);
+  }
+
+  public Entry with(SecondZone newZone) {
+    return new Entry(time, request, audited, term, format, clocks, newZone);
   }
 
   public Entry beginning(long newTerm) {
-    return new Entry(time, request, audited, newTerm, format, clocks);
+    return new Entry(time, request, audited, newTerm, format, clocks, zone);
   }
 
   /** For a member that has compared its clock with no other. The stamp stays about where it is. */

@@ -91,7 +91,14 @@ public final class Machine {
     }
 
     Step step = Rules.apply(state, index, entry, labels);
-    if (!step.deltas().isEmpty()) {
+    if (!step.deltas().isEmpty() && entry.zone() instanceof SecondZone.Missed) {
+      step =
+          unchanged(
+              Outcome.refused(
+                  state,
+                  SqlState.UNAVAILABLE.error(
+                      "a commit needs disks in two zones, but no catalog member in a second zone has stored it, and nothing was saved; see sys.nodes")));
+    } else if (!step.deltas().isEmpty()) {
       step = new Step(step.state(), step.outcome().asCommit(), step.deltas(), step.events());
     }
     PSortedMap<Long, Outcome> answers =

@@ -31,8 +31,10 @@ import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -45,6 +47,9 @@ public final class CatalogServer {
 
   private static final Duration SECOND_ZONE_WAIT = Duration.ofMillis(800);
 
+  private record Attempt(long term, Object sender, long sequence) {}
+
+  private final Map<Attempt, CompletableFuture<Outcome>> underWay = new ConcurrentHashMap<>();
   private final String name;
   private final Replica replica;
   private final ReplicatedLog log;
@@ -106,10 +111,35 @@ public final class CatalogServer {
       throw SqlState.NOT_PERMITTED.error(
           "only the catalog's members may log " + proposal.request().getClass().getSimpleName());
     }
-    return log.append(clock.stamp(proposal.request())).thenCompose(this::onceSafe);
+    return logOnce(proposal.request()).thenCompose(this::onceSafe);
   }
 
-  /** Holds a commit's answer back until its entry is on disks in two zones. */
+  /**
+   * A repeat joins the request that is under way. Logged anew, it would be as slow, and be given up
+   * too.
+   */
+  private CompletableFuture<Outcome> logOnce(Request request) {
+    Attempt attempt =
+        request instanceof Request.Submit submit
+            ? new Attempt(log.term(), submit.boot(), submit.sequence())
+            : new Attempt(log.term(), request, 0);
+    CompletableFuture<Outcome> own = new CompletableFuture<>();
+    CompletableFuture<Outcome> earlier = underWay.putIfAbsent(attempt, own);
+    if (earlier != null) {
+      return earlier;
+    }
+    Futures.always(own, () -> underWay.remove(attempt, own));
+    Futures.when(
+        CompletableFuture.completedFuture(request).thenCompose(it -> log.append(clock.stamp(it))),
+        own::complete,
+        own::completeExceptionally);
+    return own;
+  }
+
+  /**
+   * Holds a commit's answer back until its entry is on disks in two zones. From version 4 on, the
+   * log has seen to that before the entry ran.
+   */
   private CompletableFuture<Outcome> onceSafe(Outcome outcome) {
     if (!outcome.committed() || isInEnoughZones(outcome.index())) {
       return CompletableFuture.completedFuture(outcome);

@@ -119,7 +119,8 @@ public final class Replica {
     announce();
   }
 
-  private void announce() {
+  /** Wakes the nodes that wait for entries which have been applied. */
+  public void announce() {
     if (unannounced > 0) {
       unannounced = 0;
       feed.wakeAll();

@@ -80,6 +80,9 @@ public final class EngineVitals implements Vitals {
     if (report.shortage() != null) {
       checkup.add(new Trouble("The engine is full", report.shortage(), false));
     }
+    if (report.refusal() != null) {
+      checkup.add(new Trouble("New writes are refused", report.refusal(), true));
+    }
     if (report.disk() != null) {
       checkDisk(checkup, report.disk());
     }

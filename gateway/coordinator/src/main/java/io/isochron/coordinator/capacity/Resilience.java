@@ -5,9 +5,12 @@ import io.isochron.catalog.Loads;
 import io.isochron.catalog.LogZones;
 import io.isochron.catalog.Placement;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.HealthCalls;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,11 +45,14 @@ public final class Resilience {
 
   private final CatalogState state;
   private final SizeSurvey sizes;
+  private final Map<Node, HealthCalls.Report> reports;
   private final FailureDomains domains;
   private final Room room;
   private final List<Placed> shards = new ArrayList<>();
 
-  public Resilience(CatalogState state, SizeSurvey sizes) {
+  /** An engine node without a report is not counted on. */
+  public Resilience(CatalogState state, SizeSurvey sizes, Map<Node, HealthCalls.Report> reports) {
+    this.reports = reports;
     this.state = state;
     this.sizes = sizes;
     domains = FailureDomains.of(state);
@@ -108,7 +114,7 @@ public final class Resilience {
       outages.add("no gateway is left");
     }
     List<Node> engines = state.nodes().values().stream().filter(Node::isEngine).toList();
-    if (!domains.areSpread(engines.stream().filter(left).toList())) {
+    if (!domains.areSpread(engines.stream().filter(left).filter(this::takesStages).toList())) {
       outages.add("a commit needs engine nodes in two " + domains.plural(engines));
     }
     long bare = shards.stream().filter(it -> !hasCopyLeft(it, left)).count();
@@ -118,11 +124,37 @@ public final class Resilience {
     return outages;
   }
 
-  /** A copy that is still being built is none. */
-  private boolean hasCopyLeft(Placed shard, Predicate<Node> left) {
-    boolean isEmpty = shard.table.shards().get(shard.id.shard()).released() == 0;
-    return shard.holders.stream()
-        .anyMatch(node -> left.test(node) && (isEmpty || sizes.wasBuilt(node, shard.id)));
+  private boolean takesStages(Node node) {
+    HealthCalls.Report report = reports.get(node);
+    return report != null && report.refusal() == null;
+  }
+
+  /** Whether a whole copy is left, and also the rows of each change that it has yet to apply. */
+  private boolean hasCopyLeft(Placed placed, Predicate<Node> left) {
+    Shard shard = placed.table.shards().get(placed.id.shard());
+    long applied = -1;
+    for (Node holder : placed.holders) {
+      HealthCalls.Report report = reports.get(holder);
+      if (report != null && left.test(holder)) {
+        HealthCalls.CopyReport copy = report.copies().get(placed.id);
+        if (copy != null && copy.isWhole(shard)) {
+          applied = Math.max(applied, copy.applied());
+        } else if (shard.released() == 0) {
+          applied = Math.max(applied, 0);
+        }
+      }
+    }
+    return applied >= 0
+        && shard.between(applied, Long.MAX_VALUE).stream()
+            .allMatch(change -> hasStageLeft(change, left));
+  }
+
+  /** A sealer that has started again since may have lost it. */
+  private boolean hasStageLeft(Change change, Predicate<Node> left) {
+    return change.rows() != null
+        || change.sealers().stream()
+            .map(state.nodes()::get)
+            .anyMatch(node -> node != null && left.test(node) && node.boot() < change.write());
   }
 
   private List<Node> withRole(String role) {

@@ -70,11 +70,6 @@ public final class SizeSurvey implements Loads.Weights {
     return mean == 0 ? largest.bytes : (long) (largest.timesTheMean * mean);
   }
 
-  boolean wasBuilt(Node holder, CopyId shard) {
-    HealthCalls.Sizes answer = answerOf(holder);
-    return answer != null && answer.bytes().containsKey(shard);
-  }
-
   /** What a node said, if it answered. */
   HealthCalls.@Nullable Sizes answerOf(Node node) {
     return byNode.get(node.name());

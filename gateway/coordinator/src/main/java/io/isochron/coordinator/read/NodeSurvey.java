@@ -11,6 +11,7 @@ import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.coordinator.read.Progress.CopyStatus;
 import io.isochron.coordinator.read.Progress.NodeState;
 import io.isochron.coordinator.read.Progress.NodeStatus;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.HealthCalls;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks every node at once how it stands, and puts the answers into words. */
 final class NodeSurvey {
+  private static final String NOT_SERVING = "it runs, but does not serve";
+
   private final Peers peers;
   private final CatalogState state;
   private final Map<String, CompletableFuture<?>> answers = new HashMap<>();
@@ -92,13 +95,18 @@ final class NodeSurvey {
     }
     if (answer == null) {
       standing = NodeState.DOWN;
-      troubles.add(cause == null ? "it does not answer this gateway" : "it is starting");
+      troubles.add(
+          cause == null
+              ? "it does not answer this gateway"
+              : hasRefused(node) ? NOT_SERVING : "it is starting");
       healing(node).ifPresent(troubles::add);
     } else if (!node.isEngine() && answer(unfit.get(node.name())).orElse(cause != null)) {
       standing = NodeState.DOWN;
-      troubles.add("it runs, but does not serve");
+      troubles.add(NOT_SERVING);
     } else if (answer instanceof HealthCalls.Report report) {
       Optional.ofNullable(report.shortage()).ifPresent(troubles::add);
+      Optional.ofNullable(report.refusal())
+          .ifPresent(why -> troubles.add("it takes no new writes: " + why));
       List<String> lags = lags(Progress.copiesIn(report, state));
       if (!lags.isEmpty()) {
         standing = NodeState.CATCHING_UP;
@@ -110,6 +118,12 @@ final class NodeSurvey {
       }
     }
     return new NodeStatus(node, standing, votes, troubles, cause);
+  }
+
+  private boolean hasRefused(Node node) {
+    return requireNonNull(answers.get(node.name()))
+        .handle((_, failure) -> failure != null && Peers.is(SqlState.UNAVAILABLE, failure))
+        .join();
   }
 
   /** What is becoming of an absent node's copies. */

@@ -91,19 +91,27 @@ public final class Progress {
 
   /** How the disk of each engine node stands, if the node answers and has looked. */
   public Map<Node, HealthCalls.DiskOutlook> disks(CatalogState state) {
+    Map<Node, HealthCalls.DiskOutlook> disks = new LinkedHashMap<>();
+    engineReports(state, REPORT_TIMEOUT)
+        .forEach(
+            (node, report) ->
+                Optional.ofNullable(report.disk()).ifPresent(disk -> disks.put(node, disk)));
+    return disks;
+  }
+
+  private Map<Node, HealthCalls.Report> engineReports(CatalogState state, Duration timeout) {
     Map<Node, CompletableFuture<HealthCalls.Report>> asked = new LinkedHashMap<>();
     state.nodes().values().stream()
         .filter(node -> node.isEngine() && node.up())
-        .forEach(
-            it -> asked.put(it, peers.call(it, HealthCalls.REPORT, Done.DONE, REPORT_TIMEOUT)));
-    Map<Node, HealthCalls.DiskOutlook> disks = new LinkedHashMap<>();
+        .forEach(it -> asked.put(it, peers.call(it, HealthCalls.REPORT, Done.DONE, timeout)));
+    Map<Node, HealthCalls.Report> reports = new LinkedHashMap<>();
     asked.forEach(
         (node, reply) ->
             reply
-                .handle((report, _) -> Optional.ofNullable(report).map(HealthCalls.Report::disk))
+                .handle((report, _) -> Optional.ofNullable(report))
                 .join()
-                .ifPresent(disk -> disks.put(node, disk)));
-    return disks;
+                .ifPresent(report -> reports.put(node, report)));
+    return reports;
   }
 
   /** What losing each zone and each machine would do, as of a moment ago. */
@@ -112,8 +120,9 @@ public final class Progress {
     if (known == null || known.stale.hasPassed() || !known.nodes.equals(state.nodes())) {
       // The survey must be younger than the state, or copies that have been built seem missing.
       SizeSurvey sizes = new Sizes(peers, Duration.ZERO).refresh(state.nodes());
+      Map<Node, HealthCalls.Report> reports = engineReports(state, AWAIT_TIMEOUT);
       long began = peers.scheduler().nanoTime();
-      List<Resilience.Verdict> verdicts = new Resilience(state, sizes).verdicts();
+      List<Resilience.Verdict> verdicts = new Resilience(state, sizes, reports).verdicts();
       Duration kept = OUTLOOK_KEPT.plusNanos(OUTLOOK_DUTY * (peers.scheduler().nanoTime() - began));
       known = new Outlook(state.nodes(), verdicts, peers.scheduler().deadline(kept));
       outlook = known;

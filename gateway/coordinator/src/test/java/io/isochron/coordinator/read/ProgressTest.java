@@ -32,7 +32,7 @@ class ProgressTest {
     Map<CopyId, HealthCalls.CopyReport> copies =
         Map.of(new CopyId(1, 0), new HealthCalls.CopyReport(condition, 0, 0));
     HealthCalls.Report report =
-        new HealthCalls.Report(node.currentBoot(), 0, false, copies, null, null, null);
+        new HealthCalls.Report(node.currentBoot(), 0, false, copies, null, null, null, null);
     return Progress.status(CatalogState.UNFORMED, table, 0, node, report).state();
   }
 

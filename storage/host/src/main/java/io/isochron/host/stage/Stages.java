@@ -142,13 +142,20 @@ public final class Stages {
 
   /** Refuses a new write's rows if this node is short of room. */
   void admit() {
+    String why = refusal();
+    if (why != null) {
+      throw SqlState.DISK_FULL.error(why);
+    }
+  }
+
+  /** Why this node takes no new stage, if it does not. */
+  public @Nullable String refusal() {
     if (committedBytes > 2 * limits.budgetBytes()) {
-      throw SqlState.DISK_FULL.error(
-          "too many committed writes are waiting to be applied; see sys.shards");
+      return "too many committed writes are waiting to be applied; see sys.shards";
     }
-    if (disk.freeBytes() < limits.reserveBytes()) {
-      throw SqlState.DISK_FULL.error("its disk is nearly full; free some space");
-    }
+    return disk.freeBytes() <= limits.reserveBytes()
+        ? "its disk is nearly full; free some space"
+        : null;
   }
 
   private Stage newStage(long write) {

@@ -61,7 +61,7 @@ public final class Rig implements AutoCloseable {
     proxyOffset = ports <= FEW_PORTS ? 50 : Math.max(500, ports + 50);
     List<NodeConfig> nodes =
         config.nodes().stream().map(node -> proxies ? behindProxy(node) : node).toList();
-    cluster = LocalCluster.create(folder, new ClusterConfig(config.tls(), config.cold(), nodes));
+    cluster = LocalCluster.create(folder, config.withNodes(nodes));
     Runtime.getRuntime().addShutdownHook(onExit);
   }
 

@@ -1,0 +1,100 @@
+package io.isochron.catalog.raft;
+
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.machine.SecondZone;
+import io.isochron.core.error.SqlState;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+
+/**
+ * Committed entries that cannot run yet, since the first awaits its verdict on the {@link
+ * SecondZone}. What runs, and how, follows from the log alone. Thread-safe.
+ */
+final class HeldEntries {
+  /**
+   * An entry on its way to the replica.
+   *
+   * @param bytes the command as it is to run; empty for an entry of Raft's own
+   */
+  record Held(LogEntryProto logged, byte[] bytes, CompletableFuture<Outcome> outcome) {
+    Held missingItsZone() {
+      return new Held(logged, Entry.decode(bytes).with(new SecondZone.Missed()).encode(), outcome);
+    }
+  }
+
+  private final NavigableMap<Long, Held> entries = new TreeMap<>();
+  private final NavigableSet<Long> undecided = new TreeSet<>();
+
+  /**
+   * A whole log as a recovery runs it. An entry without a verdict may have been acknowledged, and
+   * is kept.
+   */
+  static List<Held> recovered(Stream<LogEntryProto> log) {
+    HeldEntries all = new HeldEntries();
+    log.forEach(
+        entry -> {
+          var _ = all.add(entry);
+        });
+    return List.copyOf(all.entries.values());
+  }
+
+  /** Takes the next entry of the log, and gives what its outcome will be. */
+  synchronized CompletableFuture<Outcome> add(LogEntryProto logged) {
+    Held held =
+        new Held(
+            logged,
+            logged.getStateMachineLogEntry().getLogData().toByteArray(),
+            new CompletableFuture<>());
+    entries.put(logged.getIndex(), held);
+    SecondZone zone = logged.hasStateMachineLogEntry() ? Entry.decode(held.bytes).zone() : null;
+    if (zone instanceof SecondZone.Awaited) {
+      undecided.add(logged.getIndex());
+    } else if (zone instanceof SecondZone.Verdict(long through, boolean reached)) {
+      Set<Long> decided = undecided.headSet(through, true);
+      if (!reached) {
+        decided.forEach(index -> entries.computeIfPresent(index, (_, it) -> it.missingItsZone()));
+      }
+      decided.clear();
+    }
+    return held.outcome;
+  }
+
+  /** Takes out those that can run now, in order. */
+  synchronized List<Held> release() {
+    Map<Long, Held> free = undecided.isEmpty() ? entries : entries.headMap(undecided.first());
+    List<Held> released = List.copyOf(free.values());
+    free.clear();
+    return released;
+  }
+
+  /** The indexes of those that await a verdict, in order. */
+  synchronized List<Long> undecided() {
+    return List.copyOf(undecided);
+  }
+
+  synchronized boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  /** For a member that stops, or takes a snapshot from another. */
+  void abandon() {
+    List<Held> all;
+    synchronized (this) {
+      undecided.clear();
+      all = release();
+    }
+    all.forEach(
+        held ->
+            held.outcome.completeExceptionally(
+                SqlState.NODE_UNREACHABLE.error("this member no longer follows that entry")));
+  }
+}

@@ -1,0 +1,121 @@
+package io.isochron.catalog.raft;
+
+import static io.isochron.catalog.raft.Members.THREE;
+import static io.isochron.catalog.raft.Members.without;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.wire.CatalogMethods;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two members are in one zone, and the third in another. */
+@Timeout(180)
+class SecondZoneTest {
+  private static final String OUTSIDE = "catalog-3";
+  private static final List<String> INSIDE = without(THREE, OUTSIDE);
+
+  @TempDir Path root;
+
+  private Members lopsided() {
+    return new Members(root, THREE, 20)
+        .inZone("a", "catalog-1", "catalog-2")
+        .inZone("b", OUTSIDE)
+        .form();
+  }
+
+  /** A zone counts once its member has started as a node. Nothing here marks one as down. */
+  private static Catalog join(Members members) {
+    Catalog catalog = members.join("gateway-1");
+    for (String name : THREE) {
+      var start =
+          new CatalogMethods.Proposal(
+              catalog.state().clusterId(), new Request.Start(name, 0, 1, 0));
+      members.await(
+          name + " has started",
+          () ->
+              members
+                  .call(members.leaderAmong(THREE), CatalogMethods.SUBMIT, start)
+                  .handle((outcome, _) -> outcome != null)
+                  .join());
+    }
+    return catalog;
+  }
+
+  private static Command commitOf(Members members, Catalog catalog, String label) {
+    Command open = new Command.Open("ada", new Command.Claim(List.of(), null, label, false));
+    return new Command.Commit(
+        catalog.submit(open, members.deadline()).index(), List.of(), List.of(), null);
+  }
+
+  @Test
+  void nothingTellsOfACommitThatIsInOneZoneOnly() {
+    try (Members members = lopsided()) {
+      Catalog catalog = join(members);
+      long deltas = members.commit(catalog, 30);
+      String label = "label-" + (deltas + 1);
+      Command commit = commitOf(members, catalog, label);
+      members.stop(OUTSIDE);
+
+      Throwable answer =
+          catchThrowable(() -> catalog.submit(commit, members.within(Duration.ofSeconds(30))));
+
+      assertThat(catalog.labelled(label, members.deadline())).isEmpty();
+      assertThat(members.join("gateway-2").state().lastDelta()).isEqualTo(deltas);
+      assertThat(catalog.fresh(Duration.ofMinutes(1)).join().lastDelta()).isEqualTo(deltas);
+      assertThat(answer)
+          .hasMessageContaining("two zones")
+          .hasMessageContaining("nothing was saved");
+
+      members.stopAll(INSIDE);
+      THREE.forEach(members::start);
+      THREE.forEach(members::awaitRunning);
+      assertThat(catalog.labelled(label, members.deadline())).isEmpty();
+      catalog.submit(commit, members.deadline());
+      members.assertHolds(catalog, deltas + 1);
+    }
+  }
+
+  /** The outside member gets the commit's entry, and none after it. */
+  @Test
+  void theSecondZoneAloneRecoversEveryAcknowledgedCommit() {
+    try (Members members = lopsided()) {
+      Catalog catalog = join(members);
+      long deltas = members.commit(catalog, 3);
+      members.stop(OUTSIDE);
+      members.leaderAmong(INSIDE);
+      members.start(OUTSIDE);
+      members.awaitRunning(OUTSIDE);
+      Command commit = commitOf(members, catalog, "label-" + (deltas + 1));
+      members.spare((_, _) -> !holdsCommit(members, commit));
+      members.cut(OUTSIDE, THREE);
+      catalog.submit(commit, members.deadline());
+
+      members.spare((_, _) -> false);
+      members.stop("gateway-1");
+      members.stopAll(INSIDE);
+      members.admin().recover(members.admin().planRecovery(), members.nodes(), members.deadline());
+      members.assertHolds(members.join("gateway-1"), deltas + 1);
+    }
+  }
+
+  private static boolean holdsCommit(Members members, Command commit) {
+    return members
+        .member(OUTSIDE)
+        .running()
+        .image()
+        .decodedEntries()
+        .filter(entry -> entry.hasStateMachineLogEntry())
+        .map(entry -> Entry.decode(entry.getStateMachineLogEntry().getLogData().toByteArray()))
+        .anyMatch(
+            entry -> entry.request() instanceof Request.Submit it && it.command().equals(commit));
+  }
+}
