@@ -8,6 +8,7 @@ import io.isochron.catalog.state.Branch;
 import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Comment;
+import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Reservation;
@@ -112,14 +113,21 @@ public sealed interface Command {
    *
    * @param newTables 0, but in a log of format 2
    * @param defines whether it opens for a {@link Define}, which checks the user's rights itself
+   * @param login who has taken that user as their role, if anybody has. The write lasts only while
+   *     they may.
    */
   record Open(
       String user,
       Claim claim,
       @Since(2) boolean brief,
       @Since(2) int newTables,
-      @Since(3) boolean defines)
+      @Since(3) boolean defines,
+      @Since(4) @Nullable Login login)
       implements Command {
+    public Open(String user, Claim claim, boolean brief, int newTables, boolean defines) {
+      this(user, claim, brief, newTables, defines, null);
+    }
+
     public Open(String user, Claim claim, boolean brief) {
       this(user, claim, brief, 0, false);
     }
@@ -169,8 +177,14 @@ public sealed interface Command {
    * Opens a stream of a shared write, locking tables for it. Its id is this entry's index.
    *
    * @param readDelta as in a {@link Claim}, for the transaction that sends the stream
+   * @param login as in an {@link Open}
    */
-  record OpenStream(long write, String user, List<Integer> tables, @Nullable Long readDelta)
+  record OpenStream(
+      long write,
+      String user,
+      List<Integer> tables,
+      @Nullable Long readDelta,
+      @Since(4) @Nullable Login login)
       implements Command {}
 
   /** Opens a stream as a try at a numbered part of its write. {@code PartStreams} gives its id. */
@@ -185,7 +199,7 @@ public sealed interface Command {
   record Abandon(long write, long id) implements Command {}
 
   /** Makes the sender the gateway that may commit a shared write, and that it depends on. */
-  record TakeOver(long write, String user) implements Command {}
+  record TakeOver(long write, String user, @Since(4) @Nullable Login login) implements Command {}
 
   /** Closes a stream that has sent everything. */
   record CloseStream(

@@ -129,9 +129,11 @@ record SessionControl(SessionState session) {
     return setDone("SET LOCAL", inBlock || !set.local());
   }
 
-  /** A session's user never changes, so going back to it, as pools do, is nothing to do. */
+  /** A session's user never changes, so going back to it, as pools do, only leaves the role. */
   private void assign(String name, @Nullable String value, boolean local) {
-    if (value != null || !name.equals("session_authorization")) {
+    if (value == null && name.equals("session_authorization")) {
+      session.settingScopes().set(Setting.ROLE, null, local);
+    } else {
       session.settingScopes().set(name, value, local);
     }
   }

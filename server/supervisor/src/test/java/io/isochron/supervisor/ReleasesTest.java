@@ -12,6 +12,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.ClientSessions;
 import io.isochron.catalog.state.ClockDoubts;
+import io.isochron.catalog.state.LastIds;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Node;
@@ -178,7 +179,8 @@ class ReleasesTest {
         Sequences.NONE,
         Map.of(),
         0,
-        Map.of());
+        Map.of(),
+        LastIds.NONE);
   }
 
   private static Node node(String name) {

@@ -304,7 +304,8 @@ enum Plant {
           catalog,
           "submit",
           (submit, arguments) -> {
-            if (arguments[0] instanceof Command.Open(String user, Command.Claim claim, _, _, _)) {
+            if (arguments[0]
+                instanceof Command.Open(String user, Command.Claim claim, _, _, _, _)) {
               arguments[0] =
                   new Command.Open(
                       user, new Command.Claim(claim.tables(), null, claim.label(), claim.shared()));

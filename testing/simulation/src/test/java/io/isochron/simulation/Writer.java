@@ -152,7 +152,7 @@ final class Writer {
           gateway -> {
             if (!gateway.equals(holders.getFirst().gateway)) {
               holders.add(
-                  new Held(gateway, gateway.writes().takeOver(id, user, Sessions.MAX_WAIT)));
+                  new Held(gateway, gateway.writes().takeOver(id, user, null, Sessions.MAX_WAIT)));
               holders.getFirst().hangUp();
             }
             commit(holders.getLast().write, attempt);
@@ -183,7 +183,7 @@ final class Writer {
                     gateway,
                     gateway
                         .writes()
-                        .joinPart(write, user, table.id(), null, part, Sessions.MAX_WAIT),
+                        .joinPart(write, user, null, table.id(), null, part, Sessions.MAX_WAIT),
                     table,
                     edits))) {
           return;
@@ -244,7 +244,8 @@ final class Writer {
     AutocommitWrite write =
         gateway
             .writes()
-            .unlocked(ledger.begin(fingerprint, attempt), table.id(), state, Sessions.MAX_WAIT);
+            .unlocked(
+                ledger.begin(fingerprint, attempt), null, table.id(), state, Sessions.MAX_WAIT);
     try {
       List<Rows.Edit> edits =
           new ArrayList<>(
@@ -352,7 +353,7 @@ final class Writer {
           owner.process(),
           other -> {
             ChangeStream stream =
-                other.writes().join(write.id(), user, table.id(), null, Sessions.MAX_WAIT);
+                other.writes().join(write.id(), user, null, table.id(), null, Sessions.MAX_WAIT);
             begun.set(true);
             if (random.nextInt(6) > 0) {
               return send(other, stream, table, edits, attempt);

@@ -139,6 +139,7 @@ public final class Branches {
     branch.locks().forEach(locks::remove);
     // No rollback takes back a counter or an id.
     draft.sequences = seen.sequences().withDefinitions(draft.sequences.byName());
+    draft.lastIds = seen.lastIds();
     Edits edits = Diffs.between(draft.before, seen, makesDelta ? ownDelta : 0);
     put(
         draft,
@@ -219,6 +220,8 @@ public final class Branches {
         TreePVector.from(branch.locks().subList(0, to.locks())),
         TreePVector.from(branch.events().subList(0, to.events())),
         branch.created());
+    // What the branch had given up since the savepoint has kept nothing from other writes.
+    Integrity.requireNoWorse(draft, seenBy(draft.state(), write.id()));
   }
 
   private static OpenWrite own(Draft draft, Boot sender, long id, long step) {
@@ -317,6 +320,7 @@ public final class Branches {
                 names.add(edit.fate() == Edits.Fate.KEPT ? edit.name() : table.name());
               }
             });
+    Integrity.requireNoWorse(draft, merged);
     branch.edits().users().values().forEach(user -> dateFromCommit(draft, user));
     if (!names.isEmpty()) {
       Columns.requireRoom(draft);

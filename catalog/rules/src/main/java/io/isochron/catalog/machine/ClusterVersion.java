@@ -49,6 +49,9 @@ final class ClusterVersion {
             "upgrade",
             "cluster " + draft.clusterId,
             "from version %d to %d".formatted(draft.formatVersion, version)));
+    if (draft.formatVersion < 4 && version >= 4) {
+      Repairs.afterVersion3(draft);
+    }
     draft.formatVersion = version;
   }
 

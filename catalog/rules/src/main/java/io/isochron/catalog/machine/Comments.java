@@ -77,13 +77,18 @@ final class Comments {
                           : it)
               .toList());
     }
-    CatalogState now = draft.state();
+
     if (command instanceof Command.RebuildTable rebuild) {
       put(
           draft,
           Securable.table(Diffs.removed(draft.tables, draft.before.tables()).getFirst()),
           draft.comments.getOrDefault(Securable.table(rebuild.table()), List.of()));
     }
+    forgetGone(draft);
+  }
+
+  static void forgetGone(Draft draft) {
+    CatalogState now = draft.state();
     draft.comments.forEach(
         (thing, all) -> {
           List<Comment> kept = all.stream().filter(it -> exists(now, thing, it)).toList();

@@ -31,25 +31,35 @@ final class Dependents {
     for (Table table : draft.tables.values()) {
       for (Constraint.ForeignKey key : table.schema().constraints(Constraint.ForeignKey.class)) {
         requireSameLife(table, draft.tables.get(key.parent()));
-        if (table.droppedAt() == 0 && !hasParent(draft, key)) {
-          if (!cascade) {
-            throw SqlState.DEPENDED_ON.error(
-                "cannot drop what constraint %s on table %s depends on; drop that constraint first, or add CASCADE"
-                    .formatted(key.name(), table.name()));
-          }
-          Constraints.change(
-              draft,
-              new Command.ChangeConstraints(
-                  table.id(), new ConstraintChange.Drop(key.name(), false)));
+      }
+      for (Constraint.ForeignKey key : orphanedKeys(draft, table)) {
+        if (!cascade) {
+          throw SqlState.DEPENDED_ON.error(
+              "cannot drop what constraint %s on table %s depends on; drop that constraint first, or add CASCADE"
+                  .formatted(key.name(), table.name()));
         }
+        Constraints.change(
+            draft,
+            new Command.ChangeConstraints(
+                table.id(), new ConstraintChange.Drop(key.name(), false)));
       }
     }
-    for (Sequence sequence : draft.sequences.byName().values()) {
-      if (sequence.ownedBy() != null && !exists(draft, sequence.ownedBy())) {
-        SequenceRules.drop(draft, sequence, cascade);
-      }
-    }
+    orphanedSequences(draft).forEach(sequence -> SequenceRules.drop(draft, sequence, cascade));
     requireNoSequenceNamed(draft, command);
+  }
+
+  /** The foreign keys of a living table that have nothing to refer to. */
+  static List<Constraint.ForeignKey> orphanedKeys(Draft draft, Table table) {
+    return table.schema().constraints(Constraint.ForeignKey.class).stream()
+        .filter(key -> table.droppedAt() == 0 && !hasParent(draft, key))
+        .toList();
+  }
+
+  /** The sequences whose columns are gone. */
+  static List<Sequence> orphanedSequences(Draft draft) {
+    return draft.sequences.byName().values().stream()
+        .filter(it -> it.ownedBy() != null && !exists(draft, it.ownedBy()))
+        .toList();
   }
 
   private static void requireSameLife(Table child, @Nullable Table parent) {

@@ -12,6 +12,7 @@ import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.Comment;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.LastIds;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Node;
@@ -88,6 +89,7 @@ final class Draft {
   PSortedMap<String, UserType> types;
   long lastFence;
   PSortedMap<String, NamedConsumer> consumers;
+  LastIds lastIds;
 
   /** The number that the entry's command asks for, if any. */
   long answer;
@@ -156,6 +158,7 @@ final class Draft {
     decidedAt = state.decidedAt();
     coldClaims = state.coldClaims();
     lastFence = state.lastFence();
+    lastIds = state.lastIds();
   }
 
   /** A draft for the next part of the same entry. It knows the label that this one has used. */
@@ -379,6 +382,7 @@ final class Draft {
         sequences,
         types,
         lastFence,
-        consumers);
+        consumers,
+        lastIds);
   }
 }

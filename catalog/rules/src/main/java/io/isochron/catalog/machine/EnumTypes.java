@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.TypeChange;
 import io.isochron.catalog.state.AuditEvent;
+import io.isochron.catalog.state.LastIds;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.UserType;
@@ -92,20 +93,28 @@ final class EnumTypes {
     put(draft, now);
     for (Table table : users(draft, old.definition())) {
       List<Column> columns =
-          table.schema().columns().stream().map(it -> following(it, now.type())).toList();
+          table.schema().columns().stream()
+              .map(it -> isOf(draft, it, old.definition()) ? following(it, now.type()) : it)
+              .toList();
       Constraints.reshape(draft, table.id(), table.schema().withColumns(columns));
     }
   }
 
   private static Column following(Column column, DataType type) {
-    return column.type().scalar().isSameEnum(type)
-        ? new Column(
-            column.id(),
-            column.name(),
-            column.type().isArray() ? type.array() : type,
-            column.notNull(),
-            column.defaultValue())
-        : column;
+    return new Column(
+        column.id(),
+        column.name(),
+        column.type().isArray() ? type.array() : type,
+        column.notNull(),
+        column.defaultValue());
+  }
+
+  /** Version 3 could give two types one id, but a living table has each under its present name. */
+  private static boolean isOf(Draft draft, Column column, EnumType type) {
+    EnumType its = column.type().scalar().enumeration();
+    return its != null
+        && its.id() == type.id()
+        && (draft.entryFormat < 4 || its.name().equals(type.name()));
   }
 
   private static void put(Draft draft, UserType type) {
@@ -144,13 +153,18 @@ final class EnumTypes {
         draft.tables.values().stream()
             .flatMap(it -> it.schemas().stream())
             .flatMap(it -> in(it.schema()));
-    return 1
-        + Stream.concat(
-                Stream.concat(draft.types.values().stream(), uncommitted).map(UserType::definition),
-                stored)
-            .mapToInt(EnumType::id)
-            .max()
-            .orElse(0);
+    int id =
+        1
+            + Stream.concat(
+                    Stream.concat(draft.types.values().stream(), uncommitted)
+                        .map(UserType::definition),
+                    stored)
+                .mapToInt(EnumType::id)
+                .reduce(draft.lastIds.type(), Math::max);
+    if (draft.entryFormat >= 4) {
+      draft.lastIds = new LastIds(draft.lastIds.view(), id);
+    }
+    return id;
   }
 
   private static Stream<EnumType> in(Schema schema) {
@@ -165,7 +179,8 @@ final class EnumTypes {
 
   private static List<Table> users(Draft draft, EnumType type) {
     return draft.tables.values().stream()
-        .filter(table -> usedBy(table).anyMatch(it -> it.id() == type.id()))
+        .filter(table -> table.droppedAt() == 0)
+        .filter(table -> table.schema().columns().stream().anyMatch(it -> isOf(draft, it, type)))
         .toList();
   }
 

@@ -202,7 +202,10 @@ final class Replays {
       purged.forEach(id -> purgeIfChanged(draft, id, delta));
     }
     if (!purged.isEmpty() || !commit.isPlain()) {
-      draft.tags.values().forEach(tag -> forgetPurged(draft, tag));
+      Tags.keepOnly(draft, (_, _) -> true);
+      if (draft.entryFormat >= 4) {
+        Repairs.dropDangling(draft);
+      }
     }
     for (EventRecord event : commit.events()) {
       if (!event.action().kind().endsWith("_node")) {
@@ -237,15 +240,6 @@ final class Replays {
       PendingChanges.letGo(draft, table, _ -> Long.MAX_VALUE);
       draft.tables = draft.tables.minus(id);
       Ownership.forget(draft, Securable.table(id));
-    }
-  }
-
-  private static void forgetPurged(Draft draft, Tag tag) {
-    List<Integer> left = tag.tables().stream().filter(draft.tables::containsKey).toList();
-    if (left.size() < tag.tables().size()) {
-      draft.tags =
-          draft.tags.plus(
-              tag.name(), new Tag(tag.name(), tag.delta(), left, tag.user(), tag.createdAt()));
     }
   }
 

@@ -73,7 +73,9 @@ public final class RestoredState {
                   .withCopies(copies)
                   .withShards(unplaced)));
     }
-    for (Tag tag : old.tags().values()) {
+    Tags.keepOnly(draft, (_, _) -> true);
+    Repairs.dropDangling(draft);
+    for (Tag tag : draft.tags.values()) {
       // Only a tag that was dropped during the backup can have been passed by a floor.
       if (!keep.test(tag)
           || tag.tables().stream()

@@ -9,6 +9,7 @@ import io.isochron.catalog.state.Tag;
 import io.isochron.core.error.SqlState;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 
 /** Tags, and what they forbid. They take no delta. */
 final class Tags {
@@ -46,6 +47,21 @@ final class Tags {
   static void drop(Draft draft, Command.DropTag drop) {
     draft.tags = draft.tags.minus(draft.before.tag(drop.name()).name());
     Retention.dropUntagged(draft);
+  }
+
+  /** Takes out of each tag the tables that are gone, or that fail a test. */
+  static void keepOnly(Draft draft, BiPredicate<Tag, Table> stays) {
+    for (Tag tag : draft.tags.values()) {
+      List<Integer> left =
+          tag.tables().stream()
+              .filter(id -> draft.tables.containsKey(id) && stays.test(tag, draft.table(id)))
+              .toList();
+      if (left.size() < tag.tables().size()) {
+        draft.tags =
+            draft.tags.plus(
+                tag.name(), new Tag(tag.name(), tag.delta(), left, tag.user(), tag.createdAt()));
+      }
+    }
   }
 
   /** Refuses to make a table's deltas before {@code floor} unreadable if one of them is tagged. */

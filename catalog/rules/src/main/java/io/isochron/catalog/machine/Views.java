@@ -2,6 +2,7 @@ package io.isochron.catalog.machine;
 
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.LastIds;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.IsochronException;
@@ -92,15 +93,19 @@ final class Views {
     }
   }
 
-  private static int nextId(Draft draft) {
+  static int nextId(Draft draft) {
     Stream<View> uncommitted =
         draft.writes.values().stream()
             .flatMap(write -> write.definitions().edits().views().values().stream());
-    return 1
-        + Stream.concat(draft.views.values().stream(), uncommitted)
-            .mapToInt(View::id)
-            .max()
-            .orElse(0);
+    int id =
+        1
+            + Stream.concat(draft.views.values().stream(), uncommitted)
+                .mapToInt(View::id)
+                .reduce(draft.lastIds.view(), Math::max);
+    if (draft.entryFormat >= 4) {
+      draft.lastIds = new LastIds(id, draft.lastIds.type());
+    }
+    return id;
   }
 
   private static boolean beginsWith(View view, List<Column> columns) {

@@ -136,5 +136,6 @@ final class WriteParts {
 
     Writes.showAlive(draft, sender);
     draft.put(write.withGateway(sender));
+    Writes.admit(draft, write.id(), takeOver.login());
   }
 }

@@ -10,6 +10,7 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Branch;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.PartStreams;
@@ -120,8 +121,20 @@ final class Writes {
             IntStream.range(first, first + open.newTables()).boxed().toList(),
             null,
             open.defines() ? Branch.EMPTY : null,
-            Map.of()),
+            Map.of(),
+            List.of()),
         open.claim());
+    admit(draft, draft.index, open.login());
+  }
+
+  /** Lets a user work on a write of their role, which ends if they lose that. */
+  static void admit(Draft draft, long id, @Nullable Login login) {
+    if (login == null) {
+      return;
+    }
+    OpenWrite write = draft.write(id);
+    login.requireRole(write.user(), draft.before);
+    draft.put(write.withLogin(login));
   }
 
   static void openLate(Draft draft, Boot sender, Command.OpenLate late) {
@@ -302,6 +315,7 @@ final class Writes {
         draft,
         write.withStreams(Draft.persistent(write.streams()).plus(stream, sender), write.staged()),
         new Command.Claim(open.tables(), open.readDelta(), null, true));
+    admit(draft, write.id(), open.login());
   }
 
   static void closeStream(Draft draft, Boot sender, Command.CloseStream close) {
@@ -391,7 +405,8 @@ final class Writes {
   }
 
   /**
-   * Rolls back the writes whose user is gone, or has lost a right to change one of their tables.
+   * Rolls back the writes whose user is gone, or has lost their role or a right to change one of
+   * their tables.
    */
   static void endUnpermitted(Draft draft) {
     CatalogState state = draft.state();
@@ -399,6 +414,7 @@ final class Writes {
       Rights rights = state.rights(write.user());
       Rights before = draft.before.rights(write.user());
       if (!rights.controls(write.user(), write.openedAt())
+          || !write.logins().stream().allMatch(it -> it.mayTake(write.user(), state))
           || write.definitions().hasDefinitions() && hasLostPower(before, rights)
           || !write.tables().stream()
               .allMatch(

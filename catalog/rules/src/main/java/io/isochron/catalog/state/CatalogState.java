@@ -53,7 +53,8 @@ public record CatalogState(
     @Since(3) Sequences sequences,
     @Since(3) Map<String, UserType> types,
     @Since(3) long lastFence,
-    @Since(3) Map<String, NamedConsumer> consumers) {
+    @Since(3) Map<String, NamedConsumer> consumers,
+    @Since(4) LastIds lastIds) {
 
   public CatalogState {
     if (backlog.bytes().isEmpty() && !stages.isEmpty()) {
@@ -93,7 +94,8 @@ public record CatalogState(
           Sequences.NONE,
           Map.of(),
           0,
-          Map.of());
+          Map.of(),
+          LastIds.NONE);
 
   /** The table that had this name at a delta. */
   public Optional<Table> table(String name, long delta) {
@@ -189,7 +191,8 @@ public record CatalogState(
         other.sequences,
         other.types,
         lastFence,
-        consumers);
+        consumers,
+        lastIds);
   }
 
   public CatalogState withClocks(ClockDoubts doubts) {
@@ -220,7 +223,8 @@ public record CatalogState(
         sequences,
         types,
         lastFence,
-        consumers);
+        consumers,
+        lastIds);
   }
 
   /** The table that has an index of this name. */

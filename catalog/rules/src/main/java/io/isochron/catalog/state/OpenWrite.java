@@ -5,6 +5,7 @@ import io.isochron.core.bytes.Since;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param reservation null, but in a state of format 2
  * @param branch null unless it was opened for definitions, or has run any
  * @param parts the numbered parts that have finished, each with the stream that counts for it
+ * @param logins those who have worked on it under its user as their role
  */
 public record OpenWrite(
     long id,
@@ -38,7 +40,8 @@ public record OpenWrite(
     @Since(2) List<Integer> newTables,
     @Since(2) @Nullable Reservation reservation,
     @Since(3) @Nullable Branch branch,
-    @Since(3) Map<Integer, Long> parts) {
+    @Since(3) Map<Integer, Long> parts,
+    @Since(4) List<Login> logins) {
 
   /** What its rollback takes back. */
   public Undo undo() {
@@ -61,7 +64,8 @@ public record OpenWrite(
         newTables,
         reservation,
         branch,
-        parts);
+        parts,
+        logins);
   }
 
   public OpenWrite withStreams(Map<Long, Boot> open, List<Staged> closed) {
@@ -80,7 +84,8 @@ public record OpenWrite(
         newTables,
         reservation,
         branch,
-        parts);
+        parts,
+        logins);
   }
 
   public OpenWrite withPatches(Map<Long, Patch> all) {
@@ -99,7 +104,8 @@ public record OpenWrite(
         newTables,
         reservation,
         branch,
-        parts);
+        parts,
+        logins);
   }
 
   public OpenWrite withParts(Map<Integer, Long> finished) {
@@ -118,7 +124,29 @@ public record OpenWrite(
         newTables,
         reservation,
         branch,
-        finished);
+        finished,
+        logins);
+  }
+
+  public OpenWrite withLogin(Login login) {
+    List<Login> all = Stream.concat(logins.stream(), Stream.of(login)).distinct().toList();
+    return new OpenWrite(
+        id,
+        gateway,
+        user,
+        label,
+        openedAt,
+        tables,
+        shared,
+        streams,
+        staged,
+        patches,
+        brief,
+        newTables,
+        reservation,
+        branch,
+        parts,
+        all);
   }
 
   public OpenWrite withGateway(Boot owner) {
@@ -137,7 +165,8 @@ public record OpenWrite(
         newTables,
         reservation,
         branch,
-        parts);
+        parts,
+        logins);
   }
 
   /** Whether some gateway is still working on one of its open streams. */
@@ -148,7 +177,7 @@ public record OpenWrite(
   public OpenWrite withReservation(Reservation reserved) {
     return new OpenWrite(
         id, gateway, user, label, openedAt, tables, shared, streams, staged, patches, brief,
-        newTables, reserved, branch, parts);
+        newTables, reserved, branch, parts, logins);
   }
 
   public OpenWrite prolonged() {
@@ -167,7 +196,8 @@ public record OpenWrite(
         newTables,
         reservation,
         branch,
-        parts);
+        parts,
+        logins);
   }
 
   public OpenWrite withBranch(Branch changed) {
@@ -187,7 +217,8 @@ public record OpenWrite(
         created,
         reservation,
         changed,
-        parts);
+        parts,
+        logins);
   }
 
   /** Its branch, which is empty if it has none. */

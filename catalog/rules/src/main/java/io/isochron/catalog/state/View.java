@@ -73,6 +73,24 @@ public record View(
         false);
   }
 
+  public View withId(int other) {
+    return new View(
+        other,
+        name,
+        query,
+        columns,
+        madeAt,
+        tables,
+        used,
+        views,
+        pastTables,
+        zone,
+        tags,
+        schemas,
+        homes,
+        materialized);
+  }
+
   /** Whether its query names a column of a table, whatever either is called now. */
   public boolean uses(Table table, Column column) {
     return tables.entrySet().stream()

@@ -102,7 +102,7 @@ class Format2DefinitionsTest {
   @Test
   void aCommitThatIsRolledBackDoesNotKeepIt() {
     long write = heir(true);
-    script.submit(new Command.OpenStream(write, User.ADMIN, List.of(table), null));
+    script.submit(new Command.OpenStream(write, User.ADMIN, List.of(table), null, null));
     assertRefused(script.commit(write, table, 0), SqlState.ROLLED_BACK);
     script.submit(abort);
     assertThat(script.state().tables()).isEmpty();

@@ -48,13 +48,24 @@ final class Script {
   private long sequence;
 
   Script() {
+    this(Format.CURRENT);
+  }
+
+  /** Of a cluster that is formed at a version. */
+  Script(int version) {
     this(
+        version,
         Stream.of("gateway-1", "gateway-2", "row-1", "column-1", "memory-1")
             .map(Script::node)
             .toList());
   }
 
   Script(List<Node> nodes) {
+    this(Format.CURRENT, nodes);
+  }
+
+  private Script(int version, List<Node> nodes) {
+    format = version;
     log(new Request.Bootstrap(new UUID(1, 2), nodes)).accepted();
     nodes.forEach(node -> start(node.name()));
   }

@@ -78,6 +78,7 @@ class StaleCommandsTest {
 
   @Test
   void aRightMeantForADroppedViewIsNotGivenOnTheOneThatTookItsId() {
+    Script script = new Script(3); // Later versions give no id out twice.
     script.submit(new Command.CreateUser("eve", false, null));
     script.submit(view("harmless", NUMBER));
     Securable id = Securable.view(script.state().views().get("harmless").id());

@@ -136,7 +136,8 @@ class WritesTest {
       long write = script.begin(null);
       long stream =
           script
-              .submit("gateway-2", new Command.OpenStream(write, "ada", List.of(orders), null))
+              .submit(
+                  "gateway-2", new Command.OpenStream(write, "ada", List.of(orders), null, null))
               .index();
       script.submit("gateway-2", new Command.CloseStream(write, stream, List.of(part), Map.of()));
       Outcome outcome =
@@ -155,7 +156,7 @@ class WritesTest {
   @Test
   void aCommitWithARunningStreamOrOfATableNotHeldRollsBack() {
     long write = script.begin(null, orders);
-    script.submit("gateway-2", new Command.OpenStream(write, "ada", List.of(), null));
+    script.submit("gateway-2", new Command.OpenStream(write, "ada", List.of(), null, null));
     assertThat(script.refusal(script.commit(write, orders, 0)).state())
         .isEqualTo(SqlState.ROLLED_BACK);
     assertThat(script.refusal(script.commit(script.begin(null, orders), invoices, 0)).state())
@@ -171,14 +172,14 @@ class WritesTest {
     long write = script.begin(null, orders);
     assertThat(script.refusal("gateway-2", script.commit(write, orders, 0)).state())
         .isEqualTo(SqlState.NOT_PERMITTED);
-    assertThat(script.refusal(new Command.OpenStream(write, "bob", List.of(), null)).state())
+    assertThat(script.refusal(new Command.OpenStream(write, "bob", List.of(), null, null)).state())
         .isEqualTo(SqlState.NOT_PERMITTED);
   }
 
   @Test
   void aGatewayThatIsMarkedDownOrRestartsLosesWhatItOpenedOrStreamsTo() {
     long joined = script.begin(null, orders);
-    script.submit("gateway-2", new Command.OpenStream(joined, "ada", List.of(), null));
+    script.submit("gateway-2", new Command.OpenStream(joined, "ada", List.of(), null, null));
     long own = script.begin(null, invoices);
     Boot earlier = script.boot("gateway-2");
     script.submit(new Command.Mark(earlier, false));

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.SiteCommand;
 import io.isochron.catalog.SiteCommand.Promote;
 import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Integrity;
 import io.isochron.catalog.machine.Machine;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
@@ -22,15 +24,18 @@ import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.User;
+import io.isochron.catalog.state.View;
 import io.isochron.catalog.stream.Commit;
 import io.isochron.catalog.stream.StreamMethods;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import io.isochron.testkit.sim.SimDisk;
@@ -270,6 +275,45 @@ class TwoSitesTest {
     standby.replay(primary, 1);
     assertThat(standby.state().lastDelta()).isEqualTo(2);
     assertThat(standby.state().tables()).isEmpty();
+  }
+
+  @Test
+  void whatDependsOnATableThatWasPurgedUnreadGoesWithIt() {
+    primary.create("child").accepted();
+    List<Integer> key = SCHEMA.keyIds();
+    Constraint.Action none = Constraint.Action.NO_ACTION;
+    Constraint refers =
+        new Constraint.ForeignKey(
+            "refers", key, 1, key, false, none, none, Constraint.Timing.NOT_DEFERRABLE, true);
+    primary.define(new Command.ChangeConstraints(2, new ConstraintChange.Add(refers))).accepted();
+    Sequence.Options numbers = new Sequence.Options(DataType.BIGINT, 1, 1, 1, 9, 1, false);
+    primary
+        .define(new Command.CreateSequence("own", numbers, new Sequence.Owner(1, key.getFirst())))
+        .accepted();
+    View view =
+        new View(
+            0,
+            "reads",
+            "TABLE first",
+            List.of(),
+            primary.state().lastDelta(),
+            Map.of("first", 1),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            "UTC",
+            Map.of());
+    primary.define(new Command.CreateView(view, false)).accepted();
+    standby.catchUp(primary);
+    primary.write(1, 0).accepted();
+    primary.define(new Command.RenameTable(2, "renamed")).accepted();
+    primary.write(2, 0).accepted();
+    primary.define(new Command.DropTable(1, true, true, User.ADMIN, null)).accepted();
+    while (standby.replay(primary, 1)) {
+      assertThat(standby.state().tables()).containsOnlyKeys(2);
+      assertThat(Integrity.flaws(standby.state())).isEmpty();
+    }
+    assertThat(standby.deltas()).isEqualTo(primary.deltas());
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package io.isochron.coordinator.write;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BytesVector;
@@ -26,6 +27,7 @@ public final class AutocommitWrite {
 
   private final Writes writes;
   private final String user;
+  private final @Nullable Login login;
   private final int table;
   private final CatalogState known;
   private final Duration maxWait;
@@ -36,9 +38,16 @@ public final class AutocommitWrite {
   private @Nullable Write opened;
   private boolean ended;
 
-  AutocommitWrite(Writes writes, String user, int table, CatalogState known, Duration maxWait) {
+  AutocommitWrite(
+      Writes writes,
+      String user,
+      @Nullable Login login,
+      int table,
+      CatalogState known,
+      Duration maxWait) {
     this.writes = writes;
     this.user = user;
+    this.login = login;
     this.table = table;
     this.known = known;
     this.maxWait = maxWait;
@@ -136,7 +145,8 @@ public final class AutocommitWrite {
 
   private Command.OpenLate asOpen(@Nullable String label) {
     return new Command.OpenLate(
-        new Command.Open(user, new Command.Claim(List.of(table), null, label, false), true),
+        new Command.Open(
+            user, new Command.Claim(List.of(table), null, label, false), true, 0, false, login),
         known.lastDelta(),
         unread,
         known.stampedAt());

@@ -63,13 +63,14 @@ public final class TableQueues {
       wanted.stream().filter(this::isContended).findFirst().ifPresent(waiter::queueFor);
       while (true) {
         waiter.awaitTurn();
+        long delta = catalog.state().lastDelta();
         try {
           long began = scheduler.nanoTime();
           T taken = attempt.get();
           waiter.won(Duration.ofNanos(scheduler.nanoTime() - began));
           return taken;
         } catch (IsochronException e) {
-          Table table = busyTable(e);
+          Table table = busyTable(e, delta);
           if (table == null) {
             throw e;
           }
@@ -104,12 +105,13 @@ public final class TableQueues {
     return holder != null && !holder.brief();
   }
 
-  private @Nullable Table busyTable(IsochronException error) {
+  /** Its holder may have renamed or dropped it since the delta at which it was asked for. */
+  private @Nullable Table busyTable(IsochronException error, long askedAt) {
     CatalogState state = catalog.state();
     String name = error.fields().get(IsochronException.Field.TABLE);
     return error.state() != SqlState.TABLE_BUSY || name == null
         ? null
-        : state.table(name, state.lastDelta()).orElse(null);
+        : state.table(name, state.lastDelta()).or(() -> state.table(name, askedAt)).orElse(null);
   }
 
   private synchronized boolean isContended(int table) {

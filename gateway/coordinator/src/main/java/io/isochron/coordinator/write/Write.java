@@ -201,6 +201,19 @@ public final class Write {
     }
   }
 
+  /** Frees tables that the running statement has taken and not used. A shared write keeps all. */
+  public void letGo(List<Integer> unused) {
+    if (shared) {
+      return;
+    }
+    List<Integer> kept = tables.stream().filter(it -> !unused.contains(it)).toList();
+    claims++;
+    writes
+        .leases()
+        .submitUnsaved(new Command.Rewind(id, kept, label, events, List.of(), List.of()), maxWait);
+    tables.retainAll(kept);
+  }
+
   /** It has taken a table without the check of a {@link Command.Claim#readDelta}, so far. */
   public void deferCheck(int table) {
     unchecked.add(table);
@@ -212,7 +225,7 @@ public final class Write {
     List<Staged> mine = staging().drain();
     own.close();
     if (!mine.isEmpty()) {
-      writes.openStream(id, user, List.of(), readDelta, maxWait).finish(mine, own.patches());
+      writes.openStream(id, user, null, List.of(), readDelta, maxWait).finish(mine, own.patches());
     }
   }
 
@@ -221,7 +234,7 @@ public final class Write {
     invariant(tables.contains(table), "a write changes only the tables that it holds");
     if (shared) {
       // Only the catalog can order this statement among those of other connections.
-      JoinedStream stream = writes.openStream(id, user, List.of(table), readDelta, maxWait);
+      JoinedStream stream = writes.openStream(id, user, null, List.of(table), readDelta, maxWait);
       if (oldestMark != null) {
         stream.makeUndoable();
         undoable.add(stream);

@@ -6,6 +6,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.LogZones;
 import io.isochron.catalog.machine.Branches;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.PartStreams;
@@ -113,8 +114,9 @@ public final class Writes {
   }
 
   /** Begins one statement's write to a table as it is in a state, and tells nobody yet. */
-  public AutocommitWrite unlocked(String user, int table, CatalogState known, Duration maxWait) {
-    return new AutocommitWrite(this, user, table, known, maxWait);
+  public AutocommitWrite unlocked(
+      String user, @Nullable Login login, int table, CatalogState known, Duration maxWait) {
+    return new AutocommitWrite(this, user, login, table, known, maxWait);
   }
 
   /**
@@ -135,8 +137,13 @@ public final class Writes {
 
   /** Opens one statement's stream into a shared write, which any gateway may be coordinating. */
   public ChangeStream join(
-      long write, String user, int table, @Nullable Long readDelta, Duration maxWait) {
-    return openStream(write, user, List.of(table), readDelta, maxWait);
+      long write,
+      String user,
+      @Nullable Login login,
+      int table,
+      @Nullable Long readDelta,
+      Duration maxWait) {
+    return openStream(write, user, login, List.of(table), readDelta, maxWait);
   }
 
   /**
@@ -146,15 +153,22 @@ public final class Writes {
    * @throws IsochronException {@code UNIQUE_VIOLATION} if one has finished already
    */
   public ChangeStream joinPart(
-      long write, String user, int table, @Nullable Long readDelta, int part, Duration maxWait) {
-    Command.OpenStream stream = new Command.OpenStream(write, user, List.of(table), readDelta);
+      long write,
+      String user,
+      @Nullable Login login,
+      int table,
+      @Nullable Long readDelta,
+      int part,
+      Duration maxWait) {
+    Command.OpenStream stream =
+        new Command.OpenStream(write, user, List.of(table), readDelta, login);
     long index = leases.take(new Command.OpenPart(stream, part), maxWait);
     return new JoinedStream(this, write, PartStreams.id(write, part, index), maxWait);
   }
 
   /** Becomes the gateway of a shared write. The one before can no longer end it. */
-  public Write takeOver(long write, String user, Duration maxWait) {
-    leases.takeOver(new Command.TakeOver(write, user), maxWait);
+  public Write takeOver(long write, String user, @Nullable Login login, Duration maxWait) {
+    leases.takeOver(new Command.TakeOver(write, user, login), maxWait);
     try {
       OpenWrite open = Write.requireOpen(peers.catalog().state(), write);
       Command.Claim claim = new Command.Claim(open.tables(), null, open.label(), true);
@@ -166,11 +180,16 @@ public final class Writes {
   }
 
   JoinedStream openStream(
-      long write, String user, List<Integer> tables, @Nullable Long readDelta, Duration maxWait) {
+      long write,
+      String user,
+      @Nullable Login login,
+      List<Integer> tables,
+      @Nullable Long readDelta,
+      Duration maxWait) {
     return new JoinedStream(
         this,
         write,
-        leases.take(new Command.OpenStream(write, user, tables, readDelta), maxWait),
+        leases.take(new Command.OpenStream(write, user, tables, readDelta, login), maxWait),
         maxWait);
   }
 

@@ -23,6 +23,7 @@ import io.isochron.gateway.read.Run;
 import io.isochron.gateway.read.SearchPath;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.session.CatalogView;
+import io.isochron.gateway.session.NamedTables;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
 import io.isochron.gateway.settings.Setting;
@@ -86,40 +87,29 @@ public final class Changes {
     }
     if (!transaction.holdsWrite() && session.cluster().writes().isInTouch()) {
       try {
-        transaction.lock(
-            List.of(ReadRules.latest(catalog.state(), session.searchPath(), name).id()), settings);
-        var _ = session.rights(catalog.state());
-        return catalog.state();
+        CatalogState locked = lock(session, catalog.state(), List.of(name), settings);
+        var _ = session.rights(locked);
+        return locked;
       } catch (IsochronException e) {
-        if (e.state() != SqlState.UNDEFINED_TABLE && e.state() != SqlState.NOT_PERMITTED) {
+        if (transaction.holdsWrite()
+            || e.state() != SqlState.UNDEFINED_TABLE && e.state() != SqlState.NOT_PERMITTED) {
           throw e;
         }
       }
     }
-    lockLatest(session, List.of(name), settings);
-    return session.definitions().over(catalog.state()).state();
+    return lock(session, session.fresh(), List.of(name), settings);
   }
 
-  static void lockLatest(SessionState session, List<TableName> names, Settings settings) {
-    List<Integer> ids = latestIds(session, names);
-    while (true) {
-      try {
-        session.transaction().lock(ids, settings);
-        return;
-      } catch (IsochronException e) {
-        // A name may have passed to another table in the step that dropped it.
-        List<Integer> successors =
-            e.state() == SqlState.UNDEFINED_TABLE ? latestIds(session, names) : ids;
-        if (successors.equals(ids)) {
-          throw e;
-        }
-        ids = successors;
-      }
-    }
+  private static CatalogState lock(
+      SessionState session, CatalogState first, List<TableName> names, Settings settings) {
+    return NamedTables.take(
+        session,
+        first,
+        state -> latestIds(session, state, names),
+        ids -> session.transaction().lock(ids, settings));
   }
 
-  private static List<Integer> latestIds(SessionState session, List<TableName> names) {
-    CatalogState state = session.fresh();
+  static List<Integer> latestIds(SessionState session, CatalogState state, List<TableName> names) {
     return names.stream()
         .map(name -> ReadRules.latest(state, session.searchPath(), name).id())
         .distinct()
@@ -295,7 +285,8 @@ public final class Changes {
       throw SqlState.NO_ACTIVE_TRANSACTION.error(
           "LOCK TABLE can only be used in transaction blocks");
     }
-    lockLatest(session, statement.tables(), waiting(session, statement.nowait()));
+    var _ =
+        lock(session, session.fresh(), statement.tables(), waiting(session, statement.nowait()));
     return new Result.Completed("LOCK TABLE");
   }
 
@@ -311,17 +302,30 @@ public final class Changes {
       Parameters parameters,
       Function<Tables, CompiledPlan> planner) {
     Transaction.requireWritable(session.settings());
-    Snapshot unlocked = new Snapshot(session, parameters);
-    List<TableName> names =
-        planner.apply(unlocked).planned().resolved().entrySet().stream()
-            .filter(it -> it.getKey().isLatest() && it.getValue() instanceof Tables.Stored)
-            .map(it -> SearchPath.qualified(unlocked.state(), it.getValue().name()))
-            .toList();
-    if (!alone && !names.isEmpty()) {
-      lockLatest(session, names, waiting(session, statement.nowait()));
+    if (!alone) {
+      var _ =
+          NamedTables.take(
+              session,
+              session.definitions().known().state(),
+              _ -> latestTablesOf(session, new Snapshot(session, parameters), planner),
+              ids -> {
+                if (!ids.isEmpty()) {
+                  session.transaction().lock(ids, waiting(session, statement.nowait()));
+                }
+              });
     }
     Snapshot snapshot = new Snapshot(session, parameters);
     return new Queries(session, snapshot, parameters).select(planner.apply(snapshot));
+  }
+
+  private static List<Integer> latestTablesOf(
+      SessionState session, Snapshot snapshot, Function<Tables, CompiledPlan> planner) {
+    List<TableName> names =
+        planner.apply(snapshot).planned().resolved().entrySet().stream()
+            .filter(it -> it.getKey().isLatest() && it.getValue() instanceof Tables.Stored)
+            .map(it -> SearchPath.qualified(snapshot.state(), it.getValue().name()))
+            .toList();
+    return latestIds(session, snapshot.state(), names);
   }
 
   private static Settings waiting(SessionState session, boolean nowait) {

@@ -17,7 +17,6 @@ import io.isochron.executor.plan.Types;
 import io.isochron.gateway.constraint.Expressions;
 import io.isochron.gateway.constraint.Validation;
 import io.isochron.gateway.constraint.Violations;
-import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.bind.StoredExpressions;
 import io.isochron.sql.lex.TypeNames;
@@ -160,10 +159,7 @@ final class ConstraintDefinitions {
   }
 
   private Constraint foreignKey(ConstraintDefinition.ForeignKey given) {
-    Table parent =
-        HeldTable.take(
-                session, ReadRules.latest(held.state(), session.searchPath(), given.parent()))
-            .table();
+    Table parent = HeldTable.take(session, given.parent()).table();
     Schema schema = parent.schema();
     String name = name(given, given.columns(), "fkey");
     List<Integer> ids = ids(held.table(), given.columns());

@@ -8,6 +8,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.core.schema.Schema;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.session.CatalogView;
+import io.isochron.gateway.session.NamedTables;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.statement.TableName;
 import java.util.List;
@@ -22,19 +23,32 @@ final class HeldTable {
   HeldTable(SessionState session, String name) {
     this.session = session;
     this.name = name;
-    state = view(session).state();
+    state = session.definitions().known().state();
   }
 
   /** Takes a table. It may have changed until then, so it must be read anew from the result. */
   static HeldTable take(SessionState session, Table table) {
-    CatalogView view = view(session);
+    CatalogView view = session.definitions().known();
     session.rights(view.state()).require(Right.OWNER, table);
     session.definitions().lockToAlter(table, view);
     return new HeldTable(session, table.name());
   }
 
-  private static CatalogView view(SessionState session) {
-    return session.definitions().over(session.cluster().catalog().state());
+  /** The same for the table of a name, also once the statement can no longer begin again. */
+  static HeldTable take(SessionState session, TableName name) {
+    CatalogState locked =
+        NamedTables.take(
+            session,
+            session.definitions().known().state(),
+            state -> {
+              Table table = ReadRules.latest(state, session.searchPath(), name);
+              session.rights(state).require(Right.OWNER, table);
+              return session.definitions().known().stored(table) == null
+                  ? List.of()
+                  : List.of(table.id());
+            },
+            ids -> ids.forEach(id -> session.transaction().lockAsItIs(id, session.settings())));
+    return take(session, ReadRules.latest(locked, session.searchPath(), name));
   }
 
   SessionState session() {
@@ -59,7 +73,7 @@ final class HeldTable {
 
   void submit(Command.Definition command) {
     Definitions.submit(session, command);
-    state = view(session).state();
+    state = session.definitions().known().state();
   }
 
   void change(ConstraintChange change) {

@@ -21,7 +21,7 @@ public final class TemporaryTables {
 
   static void noteCreated(SessionState session, String name, Statement.OnCommit onCommit) {
     if (Namespace.isTemporary(name)) {
-      CatalogState state = Truncation.known(session);
+      CatalogState state = session.definitions().known().state();
       int id = state.table(name, state.lastDelta()).orElseThrow().id();
       if (session.latestSavepoint() == 0) {
         forgetDropped(session, state);
@@ -45,7 +45,7 @@ public final class TemporaryTables {
     if (!session.transaction().ownsWrite() || !session.temporary().actsOnCommit()) {
       return;
     }
-    CatalogState state = Truncation.known(session);
+    CatalogState state = session.definitions().known().state();
     List<TableName> dropped = new ArrayList<>();
     List<TableName> emptied = new ArrayList<>();
     boolean hasRows = false;

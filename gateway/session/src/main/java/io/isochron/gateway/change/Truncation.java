@@ -3,56 +3,36 @@ package io.isochron.gateway.change;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Reference;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Securable;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
-import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.SearchPath;
+import io.isochron.gateway.session.NamedTables;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.Planner;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
 /** TRUNCATE. It deletes every row, so that the history stays. It blocks. */
 public final class Truncation {
   private Truncation() {}
 
   public static Result run(SessionState session, Statement.Truncate statement) {
-    Changes.lockLatest(session, statement.tables(), session.settings());
-    Map<Integer, TableName> tables = new LinkedHashMap<>();
-    statement
-        .tables()
-        .forEach(
-            name ->
-                tables.put(
-                    ReadRules.latest(known(session), session.searchPath(), name).id(), name));
-    for (Deque<Integer> rest = new ArrayDeque<>(tables.keySet()); !rest.isEmpty(); ) {
-      CatalogState state = known(session);
-      for (Reference reference : Reference.to(rest.remove(), state.tables().values())) {
-        TableName child = SearchPath.qualified(state, reference.child().name());
-        if (tables.putIfAbsent(reference.child().id(), child) == null) {
-          if (!statement.cascade()) {
-            throw SqlState.NOT_SUPPORTED
-                .error("cannot truncate a table referenced in a foreign key constraint")
-                .with(
-                    IsochronException.Field.HINT,
-                    "Truncate table \"%s\" at the same time, or use TRUNCATE ... CASCADE."
-                        .formatted(child));
-          }
-          Changes.lockLatest(session, List.of(child), session.settings());
-          rest.add(reference.child().id());
-        }
-      }
-    }
-    for (TableName name : tables.values()) {
+    CatalogState locked =
+        NamedTables.take(
+            session,
+            session.fresh(),
+            state -> tablesOf(session, state, statement),
+            ids -> session.transaction().lock(ids, session.settings()));
+    List<Integer> tables = tablesOf(session, locked, statement);
+    for (int id : tables) {
+      TableName name = SearchPath.qualified(locked, locked.nameOf(Securable.table(id)));
       Statement.Change delete = Statement.Truncate.delete(name);
       var _ =
           Changes.run(
@@ -69,13 +49,37 @@ public final class Truncation {
             .definitions()
             .run(
                 () -> {
-                  restartSequences(session, tables.keySet());
+                  restartSequences(session, tables);
                   return done;
                 },
                 false);
   }
 
-  private static void restartSequences(SessionState session, Set<Integer> tables) {
+  /** Those that it names, and with CASCADE all that refer to them. */
+  private static List<Integer> tablesOf(
+      SessionState session, CatalogState state, Statement.Truncate statement) {
+    List<Integer> tables = new ArrayList<>(Changes.latestIds(session, state, statement.tables()));
+    for (int next = 0; next < tables.size(); next++) {
+      session.rights(state).require(Right.TRUNCATE, Securable.table(tables.get(next)));
+      for (Reference reference : Reference.to(tables.get(next), state.tables().values())) {
+        if (tables.contains(reference.child().id())) {
+          continue;
+        }
+        if (!statement.cascade()) {
+          throw SqlState.NOT_SUPPORTED
+              .error("cannot truncate a table referenced in a foreign key constraint")
+              .with(
+                  IsochronException.Field.HINT,
+                  "Truncate table \"%s\" at the same time, or use TRUNCATE ... CASCADE."
+                      .formatted(SearchPath.qualified(state, reference.child().name())));
+        }
+        tables.add(reference.child().id());
+      }
+    }
+    return tables;
+  }
+
+  private static void restartSequences(SessionState session, List<Integer> tables) {
     session
         .definitions()
         .submit(
@@ -86,10 +90,5 @@ public final class Truncation {
                         new Command.AlterSequence(
                             it, it.name(), it.options(), it.ownedBy(), it.options().start()))
                 .toList());
-  }
-
-  /** The state as the transaction sees it, without waiting for a fresh one. */
-  static CatalogState known(SessionState session) {
-    return session.definitions().over(session.cluster().catalog().state()).state();
   }
 }

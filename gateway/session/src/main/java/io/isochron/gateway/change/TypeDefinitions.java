@@ -130,9 +130,7 @@ public final class TypeDefinitions {
     Map<Integer, List<Column>> found = new TreeMap<>();
     for (Table table : state.tables().values()) {
       List<Column> columns =
-          table.schema().columns().stream()
-              .filter(it -> it.type().scalar().isSameEnum(type))
-              .toList();
+          table.schema().columns().stream().filter(it -> it.type().scalar().equals(type)).toList();
       if (table.droppedAt() == 0 && !columns.isEmpty()) {
         found.put(table.id(), columns);
       }

@@ -172,8 +172,8 @@ abstract class EarlyRead<T> {
             && state.gaps().hiding(statementDelta(state)).isEmpty()
             && delta >= table.floor()
             && table.existsAt(delta)
-            && table.name().equals(planned.name())
-            && session.searchPath().stillMeans(state, written, table.name())
+            && table.nameAt(delta).equals(planned.name())
+            && session.searchPath().stillMeans(state, written, planned.name())
             && table.schemaAt(delta).equals(planned.schema())
         ? table
         : null;

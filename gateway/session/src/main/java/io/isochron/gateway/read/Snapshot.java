@@ -271,6 +271,7 @@ public final class Snapshot implements Tables {
     return last <= known.lastDelta()
         && table != null
         && table.existsAt(last)
+        && table.nameAt(last).equals(planned.name())
         && table.schemaAt(last).equals(planned.schema());
   }
 
@@ -506,12 +507,15 @@ public final class Snapshot implements Tables {
 
   private static void requireKept(CatalogState now, Read read, Optional<String> name) {
     Rights rights = now.rights(readerIn(now, read));
-    rights.require(Right.SELECT, read.thing);
-    if (name.isPresent() && !rights.isSuperuser() && !name.equals(now.findName(read.thing))) {
+    if (read.thing.kind() == Securable.Kind.VIEW
+        && name.isPresent()
+        && !rights.isSuperuser()
+        && !name.equals(now.findName(read.thing))) {
       throw SqlState.NOT_PERMITTED.error(
           "permission denied; \"%s\" has been dropped, and its rights with it"
               .formatted(name.get()));
     }
+    rights.require(Right.SELECT, read.thing);
   }
 
   /** A view reads as whoever owns it now. */

@@ -2,6 +2,7 @@ package io.isochron.gateway.session;
 
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
@@ -16,7 +17,7 @@ public final class Identity {
   /** A table that was readable under some grants. */
   private record Allowed(Access access, int table) {}
 
-  private final User user;
+  private final Login user;
   private final String role;
 
   /** The index of a state in which this login found the cluster taking writes, or 0. */
@@ -25,10 +26,10 @@ public final class Identity {
   private @Nullable Allowed last;
 
   public Identity(User user) {
-    this(user, user.name(), new AtomicLong());
+    this(Login.of(user), user.name(), new AtomicLong());
   }
 
-  private Identity(User user, String role, AtomicLong metPrimaryAt) {
+  private Identity(Login user, String role, AtomicLong metPrimaryAt) {
     this.metPrimaryAt = metPrimaryAt;
     this.user = user;
     this.role = role;
@@ -44,14 +45,16 @@ public final class Identity {
     return role;
   }
 
+  Login user() {
+    return user;
+  }
+
   boolean mayTakeRole(CatalogState state) {
-    return role.equals(user.name())
-        || state.access().users().containsKey(role) && state.rights(user.name()).actsFor(role);
+    return user.mayTake(role, state);
   }
 
   public boolean existsIn(Access access) {
-    User now = access.users().get(user.name());
-    return now != null && now.createdAt().equals(user.createdAt());
+    return user.existsIn(access);
   }
 
   /** Why the connection of a user who no longer exists must end. */
@@ -82,11 +85,7 @@ public final class Identity {
     if (ending != null) {
       throw ending;
     }
-    if (!mayTakeRole(state)) {
-      throw SqlState.NOT_PERMITTED.error(
-          "permission denied to set role \"%s\", since \"%s\" is no member of it; SET ROLE NONE leaves it"
-              .formatted(role, user.name()));
-    }
+    user.requireRole(role, state);
     return state.rights(role);
   }
 
@@ -100,10 +99,7 @@ public final class Identity {
     if (known != null && known.access == state.access() && known.table == table) {
       return true;
     }
-    boolean may =
-        existsIn(state.access())
-            && mayTakeRole(state)
-            && rights(state).has(Right.SELECT, Securable.table(table));
+    boolean may = mayTakeRole(state) && rights(state).has(Right.SELECT, Securable.table(table));
     last = may ? new Allowed(state.access(), table) : null;
     return may;
   }

@@ -2,6 +2,7 @@ package io.isochron.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.core.error.IsochronException;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class JoinedWrite {
   private final Cluster cluster;
   private final String user;
+  private final @Nullable Login login;
 
   /** Null while the transaction has no such write to answer for. */
   private @Nullable Long id;
@@ -30,9 +32,10 @@ final class JoinedWrite {
   /** A delta before the transaction's last change to the write. */
   private @Nullable Long changedAfter;
 
-  JoinedWrite(Cluster cluster, String user) {
+  JoinedWrite(Cluster cluster, String user, @Nullable Login login) {
     this.cluster = cluster;
     this.user = user;
+    this.login = login;
   }
 
   boolean exists() {
@@ -76,10 +79,11 @@ final class JoinedWrite {
 
       int part =
           Math.clamp(Long.parseLong(settings.get(Setting.WRITE_PART)), -1, Integer.MAX_VALUE);
-      stream = cluster.writes().joinPart(id(), user, table, readDelta, part, settings.maxWait());
+      stream =
+          cluster.writes().joinPart(id(), user, login, table, readDelta, part, settings.maxWait());
     } else {
       isPart = false;
-      stream = cluster.writes().join(id(), user, table, readDelta, settings.maxWait());
+      stream = cluster.writes().join(id(), user, login, table, readDelta, settings.maxWait());
       changedAfter = before;
     }
     try {

@@ -14,6 +14,7 @@ import io.isochron.gateway.settings.Setting;
 import io.isochron.pgwire.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,12 @@ public final class OwnDefinitions {
   /** The state on which the running statement has resolved its names. */
   private @Nullable CatalogState resolvedOn;
 
+  /** Those of the running statement. */
+  private NamedTables named;
+
   OwnDefinitions(SessionState session) {
     this.session = session;
+    named = new NamedTables(session);
   }
 
   /** Whether names may mean something else to the session than in the catalog's own state. */
@@ -63,6 +68,11 @@ public final class OwnDefinitions {
       resolvedOn = fresh;
     }
     return over(fresh);
+  }
+
+  /** The same, by what this gateway knows without waiting. */
+  public CatalogView known() {
+    return over(session.cluster().catalog().state());
   }
 
   /** A state as the transaction sees it, or as the write that it has joined does. */
@@ -101,6 +111,7 @@ public final class OwnDefinitions {
     endsTransaction = last;
     running = true;
     hasSubmitted = false;
+    named = new NamedTables(session);
     try {
       result =
           session
@@ -148,9 +159,12 @@ public final class OwnDefinitions {
 
   private Result runOnLatest(Supplier<Result> statement) {
     for (int tries = 1; ; tries++) {
-      resolvedOn = null;
       try {
-        return statement.get();
+        return named.settle(
+            _ -> {
+              resolvedOn = null;
+              return statement.get();
+            });
       } catch (IsochronException e) {
         if (hasSubmitted && NameLocks.holder(e).isPresent()) {
           throw e.state().error(e.getMessage(), e);
@@ -165,7 +179,7 @@ public final class OwnDefinitions {
   /** Whether a refusal may be only for a definition that committed before the lock was taken. */
   private boolean mayBeOutdated(IsochronException refusal) {
     return resolvedOn != null
-        && resolvedOn.audit().lastEvent() < session.cluster().catalog().state().audit().lastEvent()
+        && named.isOutdated(resolvedOn)
         && (refusal.state() == SqlState.ROLLED_BACK || refusal.state().code().startsWith("42"));
   }
 
@@ -188,7 +202,7 @@ public final class OwnDefinitions {
     List<Integer> stored =
         tables.stream().filter(it -> view.stored(it) != null).map(Table::id).toList();
     if (!stored.isEmpty()) {
-      session.transaction().lock(stored, session.settings());
+      take(stored, ids -> session.transaction().lock(ids, session.settings()));
     }
     flush(tables, view);
   }
@@ -197,9 +211,21 @@ public final class OwnDefinitions {
   public void lockToAlter(Table table, CatalogView view) {
     view.requireUntagged(table);
     if (view.stored(table) != null) {
-      session.transaction().lockAsItIs(table.id(), session.settings());
+      take(
+          List.of(table.id()),
+          _ -> session.transaction().lockAsItIs(table.id(), session.settings()));
     }
     flush(List.of(table), view);
+  }
+
+  /** The running statement begins again if it has waited for a definition, unless it cannot. */
+  private void take(List<Integer> tables, Consumer<List<Integer>> lock) {
+    if (running && resolvedOn != null && !hasSubmitted) {
+      named.take(tables, resolvedOn, lock);
+    } else {
+      named.keep(tables);
+      lock.accept(tables);
+    }
   }
 
   /** Rows that still wait in the gateway would be packed under the new columns. */

@@ -257,7 +257,7 @@ public final class SessionState {
   /** The open transaction, which begins now if there is none. */
   public Transaction transaction() {
     if (transaction == null) {
-      transaction = new Transaction(cluster, memory(), user(), settings, this::patience);
+      transaction = new Transaction(cluster, memory(), identity(), settings, this::patience);
     }
     return transaction;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
@@ -16,6 +17,7 @@ import io.isochron.coordinator.write.TableQueues;
 import io.isochron.coordinator.write.WholeRows;
 import io.isochron.coordinator.write.Write;
 import io.isochron.core.batch.BytesVector;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
@@ -52,6 +54,11 @@ public final class Transaction {
   private final Cluster cluster;
   private final SessionSettings scopes;
   private final Account memory;
+
+  private final Login login;
+
+  /** Whether the catalog can end its write as its user loses the role. */
+  private final boolean catalogKnowsLogins = Format.written() >= 4;
 
   /** The role under which it writes. */
   private String user;
@@ -97,16 +104,17 @@ public final class Transaction {
   Transaction(
       Cluster cluster,
       Account memory,
-      String user,
+      Identity identity,
       SessionSettings scopes,
       Supplier<TableQueues.Patience> patience) {
     this.scopes = scopes;
     this.patience = patience;
     this.cluster = cluster;
     this.memory = memory;
-    this.user = user;
+    login = identity.user();
+    user = identity.name();
     role = user;
-    joined = new JoinedWrite(cluster, user);
+    joined = new JoinedWrite(cluster, user, loginToTell());
     startedAt = cluster.scheduler().now();
   }
 
@@ -435,6 +443,26 @@ public final class Transaction {
     }
   }
 
+  /** Those of some tables that its own write has not taken. */
+  List<Integer> lacking(List<Integer> tables) {
+    return write == null ? tables : write.lacking(tables);
+  }
+
+  /** As {@link Write#letGo}. A write that was opened only for them ends, and so makes no delta. */
+  void letGo(List<Integer> unused) {
+    if (write == null || unused.isEmpty()) {
+      return;
+    }
+    write.letGo(unused);
+    if (opensWrite
+        && !write.holdsTables()
+        && !write.hasLabel()
+        && !write.branch().hasDefinitions()) {
+      write.rollBack();
+      write = null;
+    }
+  }
+
   /** Whether it has neither read nor changed anything, and joins no other write. */
   public boolean isBlank(Settings settings) {
     return !hasRead && !holdsWrite() && settings.write() == null;
@@ -446,7 +474,8 @@ public final class Transaction {
    */
   public AutocommitWrite beginUnlocked(Table table, CatalogState known, Settings settings) {
     readSet = new ReadSet(this, table.id(), ReadSet.Binding.WITH_STAND_INS);
-    unlocked = cluster.writes().unlocked(user, table.id(), known, settings.maxWait());
+    unlocked =
+        cluster.writes().unlocked(user, loginToTell(), table.id(), known, settings.maxWait());
     return unlocked;
   }
 
@@ -495,7 +524,20 @@ public final class Transaction {
     role = currentRole;
     if (!role.equals(user) && !holdsWrite()) {
       user = role;
-      joined = new JoinedWrite(cluster, user);
+      joined = new JoinedWrite(cluster, user, loginToTell());
+    }
+  }
+
+  private @Nullable Login loginToTell() {
+    return catalogKnowsLogins && !user.equals(login.name()) ? login : null;
+  }
+
+  /** Does for a commit what the catalog of a cluster before version 4 cannot. */
+  private void requireRoleKept() {
+    if (!catalogKnowsLogins && !user.equals(login.name()) && !login.mayTake(user, freshState())) {
+      throw SqlState.ROLLED_BACK.error(
+          "user \"%s\" has lost the role \"%s\", and nothing was saved"
+              .formatted(login.name(), user));
     }
   }
 
@@ -611,7 +653,7 @@ public final class Transaction {
       throw SqlState.ACTIVE_TRANSACTION.error(
           "resume_write() must begin its transaction, on a connection that has joined no write");
     }
-    write = cluster.writes().takeOver(id, user, settings.maxWait());
+    write = cluster.writes().takeOver(id, user, loginToTell(), settings.maxWait());
     overlay().share();
     return id;
   }
@@ -646,7 +688,7 @@ public final class Transaction {
     }
     String label = labelled ? settings.ifSet(Setting.LABEL) : null;
     Command.Claim claim = new Command.Claim(List.of(), snapshot, label, false);
-    Command.Open open = new Command.Open(user, claim, !explicit, 0, true);
+    Command.Open open = new Command.Open(user, claim, !explicit, 0, true, loginToTell());
     write = cluster.writes().open(open, settings.maxWait());
     return write;
   }
@@ -674,7 +716,8 @@ public final class Transaction {
     Command.Claim claim =
         new Command.Claim(tables, readDelta, settings.ifSet(Setting.LABEL), shared);
     if (write == null) {
-      Command.Open open = new Command.Open(user, claim, !explicit && !shared);
+      Command.Open open =
+          new Command.Open(user, claim, !explicit && !shared, 0, false, loginToTell());
       write = inTurn(tables, settings, () -> cluster.writes().open(open, settings.maxWait()));
     } else {
       Write held = write;
@@ -727,6 +770,7 @@ public final class Transaction {
       return null;
     }
     try (ReadSet reads = readSet) {
+      requireRoleKept();
       if (write != null && !write.needsDelta()) {
         write.commitWithoutDelta();
         return null;

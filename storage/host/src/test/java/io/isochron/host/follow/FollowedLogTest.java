@@ -11,6 +11,7 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ClientSessions;
 import io.isochron.catalog.state.ClockDoubts;
+import io.isochron.catalog.state.LastIds;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Lineage.Stretch;
 import io.isochron.catalog.state.Node;
@@ -82,7 +83,8 @@ class FollowedLogTest {
             Sequences.NONE,
             Map.of(),
             0,
-            Map.of());
+            Map.of(),
+            LastIds.NONE);
   }
 
   private FollowedLog start(Stretch... stretches) {

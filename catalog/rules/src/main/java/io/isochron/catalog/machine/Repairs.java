@@ -1,0 +1,75 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Sequence;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
+import io.isochron.core.schema.Constraint;
+import io.isochron.core.schema.Schema;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Makes a state {@linkplain Integrity sound} where no statement could: after a replay has lost a
+ * table ahead of its purge, and after the rules of version 3. It takes no delta.
+ */
+final class Repairs {
+  private Repairs() {}
+
+  /** Drops whatever names a table that is gone. */
+  static void dropDangling(Draft draft) {
+    for (View view : draft.views.values()) {
+      if (!draft.tables.keySet().containsAll(view.tables().values())
+          || view.pastTables().stream().anyMatch(id -> draft.state().isPurged(id))
+          || !draft.views.keySet().containsAll(view.views().keySet())) {
+        Views.drop(draft, new Command.DropViews(List.of(view.name()), true));
+      }
+    }
+    draft.tables.values().forEach(table -> dropKeys(draft, table));
+    for (Sequence sequence : Dependents.orphanedSequences(draft)) {
+      if (draft.tables.values().stream().anyMatch(table -> uses(table, sequence))) {
+        SequenceRules.put(draft, sequence.withOwner(null));
+      } else {
+        SequenceRules.drop(draft, sequence, false);
+      }
+    }
+    Set<Securable> things = Integrity.things(draft.state());
+    draft.access.grants().keySet().stream()
+        .filter(it -> !things.contains(it))
+        .forEach(it -> Ownership.forget(draft, it));
+    Comments.forgetGone(draft);
+  }
+
+  private static void dropKeys(Draft draft, Table table) {
+    List<Constraint> kept = new ArrayList<>(table.schema().constraints());
+    if (kept.removeAll(Dependents.orphanedKeys(draft, table))) {
+      Table.Columns last = table.schemas().getLast();
+      Schema schema = table.schema().withConstraints(List.copyOf(kept));
+      draft.put(
+          table.withColumns(last.withSchema(last.since(), schema)).changedBy(table.lastDelta()));
+    }
+  }
+
+  private static boolean uses(Table table, Sequence sequence) {
+    return table.droppedAt() == 0
+        && table.schema().defaults().values().stream().anyMatch(it -> it.uses(sequence.id()));
+  }
+
+  /** A standby leaves the ids to its primary, whose upgrade it replays. */
+  static void afterVersion3(Draft draft) {
+    Tags.keepOnly(draft, (tag, table) -> table.history().isReadable(tag.delta()));
+    dropDangling(draft);
+    Set<Integer> ids = new HashSet<>();
+    for (View view : draft.views.values()) {
+      if (!ids.add(view.id()) && draft.site.upstream() == null) {
+        View apart = view.withId(Views.nextId(draft));
+        draft.views = draft.views.plus(view.name(), apart);
+        Ownership.put(
+            draft, Securable.view(apart.id()), draft.access.on(Securable.view(view.id())));
+      }
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.isochron.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.core.error.SqlState;
+import java.sql.SQLException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A statement that has waited for a table acts on what its names mean after the wait. */
+class QueuedStatementsTest extends GatewayTest {
+  private static final String ROWS = "1,a,10;2,b,20";
+  private static final String OLD_ROWS = "SELECT * FROM #_old ORDER BY id";
+  private static final String RENAME = "ALTER TABLE # RENAME TO #_old";
+  private static final String SWAP = RENAME + "; ALTER TABLE #_new RENAME TO #";
+
+  @BeforeEach
+  void createReplacement() throws SQLException {
+    one.run("CREATE TABLE #_new (id BIGINT PRIMARY KEY, name TEXT, n INTEGER)");
+    one.run("INSERT INTO #_new VALUES (3, 'c', 30)");
+  }
+
+  /** What a statement of {@code two} gives, or its error's code, if it waits for a transaction. */
+  private String behind(String transaction, String statement) throws Exception {
+    String pid = two.run("SET lock_timeout = '1min'; SELECT pg_backend_pid()");
+    Sql watcher = open(1, "");
+    one.run("BEGIN; " + transaction);
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      Future<String> result =
+          thread.submit(
+              () -> {
+                try {
+                  return two.run(statement);
+                } catch (SQLException e) {
+                  return e.getSQLState();
+                }
+              });
+      while (!result.isDone()
+          && watcher.run("SELECT 1 FROM pg_locks WHERE NOT granted AND pid = " + pid).isEmpty()) {
+        Thread.sleep(5);
+      }
+      one.run("COMMIT");
+      return result.get();
+    }
+  }
+
+  @Test
+  void aDropSparesATableThatHasBeenRenamed() throws Exception {
+    assertThat(behind(RENAME, "DROP TABLE IF EXISTS # PURGE")).isEqualTo("0");
+    assertThat(one.run(OLD_ROWS)).isEqualTo(ROWS);
+    assertThat(two.run("SELECT last_commit_delta()")).isEqualTo("null");
+  }
+
+  @Test
+  void aDropTakesTheTableThatHasGotTheName() throws Exception {
+    assertThat(behind(SWAP, "DROP TABLE #")).isEqualTo("0");
+    assertThat(one.run(OLD_ROWS)).isEqualTo(ROWS);
+    one.refuses(SqlState.UNDEFINED_TABLE, "TABLE #");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE # DROP name",
+        "ALTER TABLE # ADD extra INT",
+        "ALTER TABLE # RENAME name TO title",
+        "ALTER TABLE # ALTER n TYPE TEXT USING 'x'",
+        "ALTER TABLE # ADD CHECK (n = 30)",
+        "ALTER TABLE # RENAME TO #_other",
+        "CREATE UNIQUE INDEX ON # (n)",
+        "CREATE TABLE #_child (id INT PRIMARY KEY, parent BIGINT REFERENCES #)",
+        "UPDATE # SET n = n + 1",
+        "DELETE FROM #",
+        "TRUNCATE #",
+        "LOCK TABLE #",
+        "SELECT * FROM # FOR UPDATE"
+      })
+  void afterASwapAStatementHoldsTheNewTableAndLeavesTheOld(String statement) throws Exception {
+    behind(SWAP, "BEGIN; " + statement);
+    one.refuses(SqlState.TABLE_BUSY, "UPDATE # SET n = 30");
+    one.run("UPDATE #_old SET n = n");
+    two.run("COMMIT");
+    assertThat(one.run(OLD_ROWS)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aTableThatComesEarlierOnThePathTakesOver() throws Exception {
+    two.run("CREATE SCHEMA #_s; SET search_path = #_s, public");
+    assertThat(behind("LOCK TABLE #; CREATE TABLE #_s.# (id INT)", "DROP TABLE #")).isEqualTo("0");
+    assertThat(one.rows()).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aLockingQueryHoldsWhatItsViewReadsAfterTheWait() throws Exception {
+    one.run("CREATE VIEW #_v AS SELECT id FROM #");
+    String replace = "LOCK TABLE #; CREATE OR REPLACE VIEW #_v AS SELECT id FROM #_new";
+    assertThat(behind(replace, "BEGIN; SELECT * FROM #_v FOR UPDATE")).isEqualTo("3");
+    one.refuses(SqlState.TABLE_BUSY, "DELETE FROM #_new");
+  }
+
+  @Test
+  void aDefinitionSeesTheColumnsThatItsTableHasGained() throws Exception {
+    assertThat(behind("ALTER TABLE # ADD x INT", "ALTER TABLE # ADD IF NOT EXISTS x INT NOT NULL"))
+        .isEqualTo("0");
+  }
+}
