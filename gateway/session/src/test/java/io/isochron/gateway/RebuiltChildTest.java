@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +36,23 @@ class RebuiltChildTest extends GatewayTest {
     open(0, "").run(migration);
     one.refuses(SqlState.FOREIGN_KEY_VIOLATION, "COMMIT");
     assertThat(two.rows()).isEqualTo("1,a,10;2,b,20");
+  }
+
+  @Test
+  void aCheckThatWaitsBehindTheRebuildGoesOnAfterIt() throws Exception {
+    createChild(DEFERRED);
+    Sql migration = open(0, "");
+    String pid = one.run("SET lock_timeout = '100s'; SELECT pg_backend_pid()");
+    one.run("BEGIN; DELETE FROM # WHERE id = 1");
+    migration.run("BEGIN; " + REBUILD);
+    var commit =
+        CompletableFuture.runAsync(() -> one.refuses(SqlState.FOREIGN_KEY_VIOLATION, "COMMIT"));
+    awaitNone(
+        "SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM pg_locks WHERE NOT granted AND pid = "
+            + pid
+            + ")");
+    migration.run("COMMIT");
+    commit.get();
   }
 
   @Test

@@ -61,7 +61,10 @@ class TableIdentityTest extends WithUsers {
         "UPDATE # SET n = 9 WHERE id = 1",
         "UPSERT INTO # VALUES (1, 'a', 9)",
         "ALTER TABLE # ALTER id TYPE TEXT; " + RENAME + "; DELETE FROM #_new",
-        "TRUNCATE #"
+        "SELECT n FROM #",
+        "TRUNCATE #",
+        "ALTER TABLE # DROP n",
+        "DROP TABLE #"
       })
   void aRebuildHidesNoUpdateThatItsTransactionMissed(String next) throws SQLException {
     one.run("SET own_changes = 'visible'");
@@ -89,6 +92,16 @@ class TableIdentityTest extends WithUsers {
     two.refuses(SqlState.UNDEFINED_TABLE, "RESTORE TABLE # TO DELTA " + loaded);
     assertThat(two.run("TABLE #_new")).isEqualTo("2,b,20");
     assertThat(two.rows()).isEqualTo("9");
+  }
+
+  @Test
+  void changesAcrossARebuildAreRefusedUnderAnyName() throws SQLException {
+    long rebuilt = one.commit(REBUILD);
+    long last = one.commit("DELETE FROM # WHERE id = 2; " + RENAME);
+    String since = "SELECT id FROM changes('#_new', %d, " + last + ")";
+    two.refuses(SqlState.UNDEFINED_TABLE, since.replace("%d", "" + loaded));
+    assertThat(two.run(since.replace("%d", "" + rebuilt))).isEqualTo("2");
+    assertThat(two.run(since.replace("%d", "0"))).isEqualTo("1");
   }
 
   @Test

@@ -36,7 +36,7 @@ final class Generations {
       shareAsFormat3(draft, command);
     } else {
       LogicalTable.among(draft.tables)
-          .filter(it -> !it.superseded().isEmpty() && isTouched(draft, it.latest()))
+          .filter(it -> !it.superseded().isEmpty() && isTouched(draft, command, it.latest()))
           .forEach(it -> share(draft, it));
     }
   }
@@ -80,9 +80,10 @@ final class Generations {
   }
 
   @SuppressWarnings("ReferenceEquality") // Setting the value that a table has counts too.
-  private static boolean isTouched(Draft draft, Table latest) {
+  private static boolean isTouched(Draft draft, Command.Definition command, Table latest) {
     Securable thing = Securable.table(latest.id());
-    return latest != draft.before.tables().get(latest.id())
+    return named(command).contains(latest.id())
+        || latest != draft.before.tables().get(latest.id())
         || !draft.access.on(thing).equals(draft.before.access().on(thing));
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.Change;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
@@ -45,7 +46,8 @@ final class PendingChanges {
    */
   boolean add(int table, int shard, Maker maker) {
     Table target = draft.tables.get(table);
-    if (target == null || target.droppedAt() != 0 && !hasSuccessor(table)) {
+    if (target == null
+        || target.droppedAt() != 0 && !LogicalTable.isSuperseded(target, draft.tables)) {
       return true;
     }
     List<Shard> shards = changed.computeIfAbsent(table, this::admit);
@@ -59,10 +61,6 @@ final class PendingChanges {
     count++;
     rows += target.droppedAt() == 0 ? change.manifest().rows() : 0;
     return true;
-  }
-
-  private boolean hasSuccessor(int table) {
-    return draft.tables.values().stream().anyMatch(it -> it.origin().predecessor() == table);
   }
 
   private List<Shard> admit(int id) {

@@ -216,12 +216,8 @@ final class Writes {
         Format2Definitions.requireWritable(draft, table, write);
         draft.put(table.withLock(write.id()));
       }
-      if (readDelta != null && table.lastDelta() > readDelta) {
-        throw SqlState.ROLLED_BACK
-            .error(
-                "table \"%s\" was changed by delta %d, after this transaction's delta %d; retry the transaction"
-                    .formatted(table.name(), table.lastDelta(), readDelta))
-            .with(TABLE, table.name());
+      if (readDelta != null) {
+        table.requireUnchangedSince(readDelta);
       }
     }
     draft.put(write.withClaim(List.copyOf(held), label, write.shared() || claim.shared()));

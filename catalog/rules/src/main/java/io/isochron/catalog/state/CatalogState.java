@@ -4,7 +4,6 @@ import io.isochron.core.bytes.Since;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Constraint;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -110,31 +109,6 @@ public record CatalogState(
         : tables.values().stream()
             .filter(it -> it.existsAt(delta) && it.nameAt(delta).equals(name))
             .findAny();
-  }
-
-  /** The tables that one was rebuilt from, newest first. */
-  public List<Table> predecessors(Table table) {
-    List<Table> found = new ArrayList<>();
-    for (Table next = tables.get(table.origin().predecessor());
-        next != null;
-        next = tables.get(next.origin().predecessor())) {
-      found.add(next);
-    }
-    return found;
-  }
-
-  /** The table from which one was first rebuilt, or else itself. */
-  public Table original(Table table) {
-    List<Table> earlier = predecessors(table);
-    return earlier.isEmpty() ? table : earlier.getLast();
-  }
-
-  /** An original table and those rebuilt from it, oldest first; none if it is purged. */
-  public List<Table> incarnations(int original) {
-    return tables.values().stream()
-        .filter(it -> original(it).id() == original && it.droppedAt() != it.createdAt())
-        .sorted(Comparator.comparingLong(Table::createdAt))
-        .toList();
   }
 
   /**

@@ -80,6 +80,11 @@ public record LogicalTable(List<Table> generations) {
             .orElse(null);
   }
 
+  /** Whether a generation has been ended by a rebuild, and not by a drop. */
+  public static boolean isSuperseded(Table generation, Map<Integer, Table> all) {
+    return successor(generation, all) != null;
+  }
+
   /** A generation that one write both begins and ends leaves nothing when that commits. */
   public static boolean holdsAnyDelta(Table generation) {
     return generation.droppedAt() == 0 || generation.droppedAt() != generation.createdAt();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Age;
+import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.TaggedDeltas;
 import io.isochron.catalog.state.User;
@@ -50,6 +51,26 @@ class GenerationsTest {
     script.submit(as(new Command.SetEngines(first, List.of("row", "column"))));
     script.submit(as(new Command.SetEngines(rebuild(first), List.of("row", "memory"))));
     assertThat(script.table(first).copies()).containsExactly("row", "memory");
+  }
+
+  @Test
+  void aRevokeTakesBackAGrantThatFormat3LeftOnOneGeneration() {
+    Script old = new Script(3);
+    Securable ended = Securable.table(old.create("t"));
+    long delta = old.submit(as(new Command.RebuildTable(ended.id(), Script.SCHEMA, false))).delta();
+    Securable latest = Securable.table(old.state().table("t", delta).orElseThrow().id());
+    old.submit(publicSelect(false, ended));
+    assertThat(old.state().access().on(ended).given()).containsKey(User.PUBLIC);
+
+    old.format = 4;
+    old.submit(publicSelect(true, latest));
+    assertThat(old.state().access().on(ended).given()).isEmpty();
+  }
+
+  private static Command publicSelect(boolean revoke, Securable table) {
+    return as(
+        new Command.Grant(
+            revoke, List.of(Right.SELECT), List.of(table), List.of(User.PUBLIC), Map.of()));
   }
 
   @Test

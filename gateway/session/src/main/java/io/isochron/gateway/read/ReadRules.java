@@ -46,7 +46,7 @@ public final class ReadRules {
   public static Stream<Table> everNamed(CatalogState state, String name) {
     return state.tableIds().getOrDefault(name, List.of()).stream()
         .flatMap(id -> Stream.ofNullable(state.tables().get(id)))
-        .filter(table -> LogicalTable.of(state, table).latest().id() == table.id())
+        .filter(table -> !LogicalTable.isSuperseded(table, state.tables()))
         .sorted(Comparator.comparing(table -> table.droppedAt() == 0));
   }
 

@@ -7,6 +7,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
@@ -356,15 +357,12 @@ public final class Snapshot implements Tables {
     };
   }
 
-  /** A table that a view reads, or at a delta before it was rebuilt, its predecessor. */
+  /** The generation of a view's table that holds a delta, or else the statement's. */
   private Table incarnation(int id, @Nullable Long at) {
-    Table table = requireNonNull(state().tables().get(id));
-    return table.origin().predecessor() == 0 || at == null && readsAltered(table.name())
-        ? table
-        : state().predecessors(table).stream()
-            .filter(it -> it.existsAt(at == null ? delta() : at))
-            .findAny()
-            .orElse(table);
+    LogicalTable table = LogicalTable.ofGeneration(state(), id).orElseThrow();
+    return table.superseded().isEmpty() || at == null && readsAltered(table.name())
+        ? table.latest()
+        : table.at(at == null ? delta() : at).orElse(table.latest());
   }
 
   /** What such a table is called at a delta, or else at the statement's. */
@@ -611,6 +609,11 @@ public final class Snapshot implements Tables {
       requireCommitted(first);
     }
     table.requireRetained(first);
+    if (first < table.createdAt() && LogicalTable.of(state(), table).at(first).isPresent()) {
+      throw SqlState.UNDEFINED_TABLE.error(
+          "\"%s\" was rebuilt by delta %d, so its changes since delta %d cannot be listed; read both deltas whole"
+              .formatted(name, table.createdAt(), first));
+    }
     if (first < table.createdAt() && state().table(name, first).isPresent()) {
       throw SqlState.UNDEFINED_TABLE.error(
           "\"%s\" was another table at delta %d; the present one begins at delta %d"
@@ -642,6 +645,7 @@ public final class Snapshot implements Tables {
           "another connection has defined \"%s\" since this transaction's delta %d; retry the transaction"
               .formatted(name, at));
     }
+    catalog().requireBuiltFrom(at, table);
     return catalog().readableAt(table, at);
   }
 

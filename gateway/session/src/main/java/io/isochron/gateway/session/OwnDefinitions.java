@@ -199,6 +199,7 @@ public final class OwnDefinitions {
    */
   public void lockToDrop(List<Table> tables, CatalogView view) {
     tables.forEach(view::requireUntagged);
+    tables.forEach(it -> view.requireBuiltFrom(session.transaction().snapshot(), it));
     List<Integer> stored =
         tables.stream().filter(it -> view.stored(it) != null).map(Table::id).toList();
     if (!stored.isEmpty()) {
