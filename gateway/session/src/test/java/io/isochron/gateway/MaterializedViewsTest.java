@@ -31,10 +31,7 @@ class MaterializedViewsTest extends WithUsers {
 
   /** On a busy machine a read may pass the column engine over, so this asks until none has to. */
   private String awaitPlan(Sql sql, String query, String wanted) throws SQLException {
-    return awaitAnswer(sql, "EXPLAIN ANALYZE " + query, wanted);
-  }
-
-  private String awaitAnswer(Sql sql, String statement, String wanted) throws SQLException {
+    String statement = "EXPLAIN ANALYZE " + query;
     Deadline deadline = SmallCluster.SCHEDULER.deadline(Duration.ofMinutes(1));
     String answer = sql.run(statement);
     while (!answer.contains(wanted) && !deadline.hasPassed()) {
@@ -217,8 +214,8 @@ class MaterializedViewsTest extends WithUsers {
       ForgetfulFragments.armed = false;
     }
     one.run("SELECT await_applied(%d)".formatted(one.commit("DELETE FROM # WHERE id = 1")));
-    awaitAnswer(one, "TABLE #_v", "a,1,10;b,1,20");
-    assertThat(awaitAnswer(one, "CHECK TABLE #_v", ",f;"))
+    assertThat(one.run("TABLE #_v")).isEqualTo("a,1,10;b,1,20");
+    assertThat(one.run("CHECK TABLE #_v"))
         .containsPattern("row,[^;]*,f")
         .containsPattern("column,[^;]*,t");
     assertThat(one.run("TABLE #_v")).isEqualTo("b,1,20");

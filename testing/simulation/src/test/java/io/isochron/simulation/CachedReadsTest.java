@@ -11,12 +11,16 @@ import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.ReadCalls;
+import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
 import io.isochron.testkit.sim.SimProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -203,6 +207,55 @@ class CachedReadsTest {
           Futures.join(scene.peers.call(faulty, HealthCalls.FENCE, fence, Scene.WAIT));
           scene.clock.sleep(Duration.ofSeconds(1));
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFenceThatIsLostIsSentAgain(boolean inPlace) {
+    readsAreRightAfter(
+        inPlace,
+        scene -> {
+          scrubLosingTheFence(scene);
+          scene.network.heal();
+          scene.clock.sleep(Duration.ofSeconds(15));
+        });
+  }
+
+  @Test
+  void gatewaysForgetThoughTheFaultyNodeDiesBeforeItHasConfirmedItsFence() {
+    readsAreRightAfter(
+        false,
+        scene -> {
+          scrubLosingTheFence(scene);
+          KEYS.subList(0, 30)
+              .forEach(key -> read(scene, key, scene.catalog.state().lastDelta(), ANY_ENGINE));
+          scene.kill(scene.holder("memory"));
+          scene.clock.sleep(Duration.ofSeconds(15));
+        });
+  }
+
+  private static void scrubLosingTheFence(Scene scene) {
+    scene.supervised = false;
+    Network end = scene.network.attach((SimProcess) scene.clock, "fencer");
+    AtomicBoolean isCut = new AtomicBoolean();
+    Network cutAtTheFence =
+        new Network() {
+          @Override
+          public <Q, R> CompletableFuture<R> call(
+              String address, Method<Q, R> method, Q request, Duration timeout) {
+            if (request instanceof HealthCalls.Fence && !isCut.getAndSet(true)) {
+              scene.network.cut("fencer", address);
+            }
+            return end.call(address, method, request, timeout);
+          }
+
+          @Override
+          public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+            end.serve(method, handler);
+          }
+        };
+    new Scrub(new Peers(scene.catalog, cutAtTheFence, scene.clock))
+        .compare(scene.catalog.state(), scene.table(), 0);
   }
 
   private static void readsAreRightAfter(boolean inPlace, Consumer<Scene> fence) {

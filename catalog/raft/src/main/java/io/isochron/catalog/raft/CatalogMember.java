@@ -26,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A node of the catalog. It waits at its {@link Gate} with Raft off, then runs Raft and answers
@@ -40,6 +41,7 @@ public final class CatalogMember implements AutoCloseable {
   private final MemberLifecycle lifecycle;
   private final ClusterClock clock;
   private final Format2Doubts format2Doubts;
+  private volatile Supplier<Optional<String>> stateTrouble = Optional::empty;
 
   private CatalogMember(MemberSettings settings, Network network, Scheduler scheduler) {
     this.settings = settings;
@@ -98,6 +100,10 @@ public final class CatalogMember implements AutoCloseable {
     Spares spares = new Spares(log, peers, clock, settings.replaceAfter());
     serve(MemberMethods.SPARES, _ -> spares.standingBy());
     spares.start();
+    Divergence divergence = new Divergence(log, peers);
+    serve(MemberMethods.DIGESTS, _ -> divergence.digests());
+    stateTrouble = divergence::trouble;
+    divergence.start();
   }
 
   private <Q, R> void serve(Method<Q, R> method, Function<Q, R> handler) {
@@ -144,8 +150,12 @@ public final class CatalogMember implements AutoCloseable {
     return lifecycle.unfitness();
   }
 
-  /** What is wrong with this member's clock. Does not block. */
+  /** What is wrong with this member's state or clock. Does not block. */
   public Optional<String> trouble() {
+    return stateTrouble.get().or(this::clockTrouble);
+  }
+
+  private Optional<String> clockTrouble() {
     long seconds = clock.error().toSeconds();
     return seconds == 0
         ? Optional.empty()

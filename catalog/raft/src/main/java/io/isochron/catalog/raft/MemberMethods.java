@@ -53,6 +53,10 @@ final class MemberMethods {
   static final Method<Done, StandingBy> SPARES =
       Method.of("member.spares", Lane.CONTROL, Done.class, StandingBy.class);
 
+  /** Since version 4. */
+  static final Method<Done, Digests> DIGESTS =
+      Method.of("member.digests", Lane.CONTROL, Done.class, Digests.class);
+
   static final Method<Node, Done> ADD =
       Method.of("member.add", Lane.CONTROL, Node.class, Done.class);
   static final Method<String, Done> REMOVE =
@@ -80,6 +84,9 @@ final class MemberMethods {
 
   /** The spares that are not needed, by a leader's log that ends here and set its voters there. */
   record StandingBy(Set<String> spares, Position last, long votersIndex) {}
+
+  /** Of some states, by their indexes. Those of another release may have other parts. */
+  record Digests(int release, Map<Long, Long> byIndex) {}
 
   record RaiseTerm(UUID clusterId, String sender, long term) {}
 

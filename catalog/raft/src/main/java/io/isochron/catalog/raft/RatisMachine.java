@@ -258,7 +258,9 @@ final class RatisMachine extends BaseStateMachine {
     CatalogState before = replica.state();
     Outcome outcome =
         replica.apply(entry.logged().getTerm(), index, entry.bytes(), committed.getAsLong());
-    if (replica.needsSpill()) {
+    // A release without that bug must not replay the entry, and accept it.
+    boolean metBug = outcome.refusal() != null && outcome.refusal().state() == SqlState.INTERNAL;
+    if (replica.needsSpill() || metBug) {
       beginSnapshot();
     }
     if (purges(before, replica.state())) {

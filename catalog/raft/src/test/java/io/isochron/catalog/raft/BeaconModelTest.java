@@ -32,7 +32,8 @@ class BeaconModelTest {
     ONLY_THE_LEADER_IS_READ,
     DEPOSED_LEADER_TELLS,
     LEADER_TELLS_BEFORE_IT_HAS_APPLIED,
-    PREVIEW_IS_TAKEN_AT_ONCE
+    PREVIEW_IS_TAKEN_AT_ONCE,
+    INDEX_IS_READ_AFTER_THE_TERMS
   }
 
   private static final class World implements ModelChecker.State<World> {
@@ -43,6 +44,7 @@ class BeaconModelTest {
     int voters = 0b0111;
     int changes;
     int committed;
+    int committedIn;
 
     /** The last delta that another gateway has replayed from a preview. */
     int prepared;
@@ -59,6 +61,7 @@ class BeaconModelTest {
     // The read.
     int looks;
     int owed;
+    int seen;
     int proven = -1;
 
     World(Bug bug) {
@@ -73,6 +76,7 @@ class BeaconModelTest {
       next.voters = voters;
       next.changes = changes;
       next.committed = committed;
+      next.committedIn = committedIn;
       next.prepared = prepared;
       next.told = told;
       next.shownTerm = shownTerm.clone();
@@ -81,6 +85,7 @@ class BeaconModelTest {
       next.shownChanges = shownChanges;
       next.looks = looks;
       next.owed = owed;
+      next.seen = seen;
       next.proven = proven;
       change.accept(next);
       return next;
@@ -168,6 +173,7 @@ class BeaconModelTest {
                 it -> {
                   it.hear(group, highest);
                   it.committed++;
+                  it.committedIn = highest;
                 }));
       }
       for (int other = 0; other < MEMBERS && changes < MOST_CHANGES; other++) {
@@ -234,7 +240,8 @@ class BeaconModelTest {
 
     private void look() {
       owed = looks == 0 ? told : owed;
-      proven = looks == 4 ? shownDelta : proven;
+      seen = looks == (bug == Bug.INDEX_IS_READ_AFTER_THE_TERMS ? 4 : 0) ? shownDelta : seen;
+      proven = looks == 4 ? seen : proven;
       looks++;
     }
 
@@ -242,7 +249,18 @@ class BeaconModelTest {
     public long fingerprint() {
       long hash = 0;
       int[] scalars = {
-        voters, changes, committed, prepared, told, shownDelta, shownChanges, looks, owed, proven
+        voters,
+        changes,
+        committed,
+        committedIn,
+        prepared,
+        told,
+        shownDelta,
+        shownChanges,
+        looks,
+        owed,
+        seen,
+        proven
       };
       for (int[] part : new int[][] {term, ledTerm, published, shownTerm, ended, scalars}) {
         for (int value : part) {
@@ -256,6 +274,9 @@ class BeaconModelTest {
     public String broken() {
       if (leads(0) && term[1] == 1 && changes == 0 && published[0] < told) {
         return "a probe would miss a delta that a client was told of";
+      }
+      if (committedIn > 1 && proven > 0) {
+        return "a read tells of a later leader's delta, which that one may not have published";
       }
       return proven >= 0 && proven < owed
           ? "a read misses a delta that a client was told of"

@@ -24,12 +24,14 @@ final class Beacons {
 
     /** The read index that a probe would prove now, or {@link Freshness#UNKNOWN}. */
     long readIndex() {
+      // Read first, since a member goes on showing what it applies once it has been deposed.
+      long shown = leader.readIndex();
       for (int i = 0; i < all.size(); i++) {
         if (!all.get(i).knowsNoTermAfter(term)) {
           return Freshness.UNKNOWN;
         }
       }
-      return leader.votersIndex() <= lead.voters().index() ? leader.readIndex() : Freshness.UNKNOWN;
+      return leader.votersIndex() <= lead.voters().index() ? shown : Freshness.UNKNOWN;
     }
   }
 

@@ -1,15 +1,22 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.Map;
+import java.util.Optional;
 import org.pcollections.PSortedMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Rules}, with the memory that makes each request run at most once however often the log
  * holds it. One thread at a time.
  */
 public final class Machine {
+  private static final Logger LOG = LoggerFactory.getLogger(Machine.class);
+
   /** The answers kept for one run. Past that, the oldest is settled whether or not it was heard. */
   static final int MOST_ANSWERS = 4096;
 
@@ -51,7 +58,7 @@ public final class Machine {
         switch (entry.request()) {
           case Request.Start start -> start(index, entry, start);
           case Request.Submit submit -> submit(index, entry, submit);
-          default -> Rules.apply(state, index, entry, labels);
+          default -> runRules(index, entry);
         };
     boolean nodeLeft = step.state().nodes().size() < state.nodes().size();
     state = step.state();
@@ -63,12 +70,39 @@ public final class Machine {
     return step;
   }
 
+  /** Every member meets a bug in a rule, and again at each start, so it must stop none. */
+  private Step runRules(long index, Entry entry) {
+    try {
+      return Rules.apply(state, index, entry, this::labelled);
+    } catch (IsochronException ownTrouble) {
+      throw ownTrouble;
+    } catch (RuntimeException | StackOverflowError bug) {
+      LOG.error("Entry {} met a bug in the catalog's rules, and is refused", index, bug);
+      return unchanged(
+          Outcome.refused(
+              state,
+              SqlState.INTERNAL.error(
+                  "the catalog met an internal error, and changed nothing; its members' logs have the details")));
+    }
+  }
+
+  /** Whatever goes wrong here is this member's alone. */
+  private Optional<DeltaRecord> labelled(String label) {
+    try {
+      return labels.labelled(label);
+    } catch (RuntimeException e) {
+      throw e instanceof IsochronException known
+          ? known
+          : SqlState.DAMAGED.error("the labels cannot be read: " + e, e);
+    }
+  }
+
   private Step start(long index, Entry entry, Request.Start start) {
     Run run = runs.get(start.node());
     if (run != null && run.nonce() == start.nonce()) {
       return unchanged(run.started());
     }
-    Step step = Rules.apply(state, index, entry, labels);
+    Step step = runRules(index, entry);
     if (step.outcome().refusal() == null) {
       runs = runs.plus(start.node(), new Run(start.nonce(), step.outcome(), 0, Map.of()));
     }
@@ -90,7 +124,7 @@ public final class Machine {
       return unchanged(earlier);
     }
 
-    Step step = Rules.apply(state, index, entry, labels);
+    Step step = runRules(index, entry);
     if (!step.deltas().isEmpty() && entry.zone() instanceof SecondZone.Missed) {
       step =
           unchanged(

@@ -40,6 +40,7 @@ public final class Replica {
   private final Feed feed;
   private final Publisher publisher = new Publisher();
   private volatile Previewer previewer = (_, _, _) -> {};
+  private volatile CatalogState landmark = CatalogState.UNFORMED;
   private Machine machine;
   private int unannounced;
 
@@ -104,6 +105,9 @@ public final class Replica {
       history.addDefinitions(step.events().getFirst(), Redefinition.between(state(), next));
     }
     if (next.index() == index) {
+      if (minuteOf(next) != minuteOf(state())) {
+        landmark = state();
+      }
       unannounced++;
       feed.add(List.of(new Feed.Kept(event, next.stampedAt())), next);
     }
@@ -111,6 +115,18 @@ public final class Replica {
       announce();
     }
     return step.outcome();
+  }
+
+  private static long minuteOf(CatalogState state) {
+    return state.stampedAt().getEpochSecond() / 60;
+  }
+
+  /**
+   * The last state of an earlier minute, which members have in common for long enough to compare
+   * it.
+   */
+  public CatalogState landmark() {
+    return landmark;
   }
 
   /** Passes a committed entry that is the log's own, such as the one that begins a term. */

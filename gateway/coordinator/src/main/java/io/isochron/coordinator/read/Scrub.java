@@ -10,6 +10,7 @@ import io.isochron.core.batch.KeyRange;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.RetryingTask;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
 import io.isochron.engine.fragment.PageCursor;
@@ -25,7 +26,10 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +49,11 @@ public final class Scrub {
 
   private final Peers peers;
   private int turn;
+
+  private record Suspect(CopyId id, String node) {}
+
+  /** The outvoted copies that are not known to be fenced. */
+  private final Set<Suspect> pursued = ConcurrentHashMap.newKeySet();
 
   public Scrub(Peers peers) {
     this.peers = peers;
@@ -69,11 +78,19 @@ public final class Scrub {
 
   /** Compares one shard's copies at its last released change. */
   public void compare(CatalogState state, Table table, int shard) {
+    settle(
+        new CopyId(table.id(), shard),
+        table.shards().get(shard).released(),
+        camps(state, table, shard));
+  }
+
+  /** The copies that answer, with those that agree together. */
+  private Collection<List<Node>> camps(CatalogState state, Table table, int shard) {
     CopyId id = new CopyId(table.id(), shard);
     long delta = table.shards().get(shard).released();
     long floor = table.droppable(shard);
     if (delta == 0) {
-      return;
+      return List.of();
     }
     Scan ordered = Scan.history(floor, delta, table.everyValueId());
     Scan scan = new Scan(floor, delta, false, ordered.columns(), KeyRange.ALL, List.of(), false);
@@ -92,12 +109,13 @@ public final class Scrub {
         LOG.debug("{} is left out of the scrub of shard {}: {}", holder.name(), id, e.getMessage());
       }
     }
-    if (byDigest.size() > 1) {
-      settle(id, delta, byDigest.values());
-    }
+    return byDigest.values();
   }
 
   private void settle(CopyId id, long delta, Collection<List<Node>> camps) {
+    if (camps.size() <= 1) {
+      return;
+    }
     List<Node> believed = Families.believed(camps, Node::role);
     String names =
         camps.stream().map(camp -> camp.stream().map(Node::name).toList()).toList().toString();
@@ -113,10 +131,79 @@ public final class Scrub {
         camps.stream().flatMap(List::stream).filter(node -> !believed.contains(node));
     HealthCalls.Fence fence = new HealthCalls.Fence(id, finding);
     outvoted
-        .map(it -> peers.call(it, HealthCalls.FENCE, fence, TIMEOUT).exceptionally(_ -> Done.DONE))
+        .map(
+            it ->
+                peers
+                    .call(it, HealthCalls.FENCE, fence, TIMEOUT)
+                    .exceptionally(_ -> pursue(new Suspect(id, it.name()))))
         .toList()
         .forEach(Futures::join);
-    // Each node does this too, in case it fences late. But it may die first.
+    noteFence();
+  }
+
+  /**
+   * Meanwhile the copy may answer, or fence itself and die, so what gateways have cached of it is
+   * cleared again and again.
+   */
+  private Done pursue(Suspect suspect) {
+    if (pursued.add(suspect)) {
+      new RetryingTask(
+              peers.scheduler(),
+              "fencing a copy on " + suspect.node,
+              () -> {
+                boolean mayServe;
+                do {
+                  peers.scheduler().sleep(TIMEOUT);
+                  mayServe = fenceAgain(suspect);
+                  noteFence();
+                  awaitReturn(suspect);
+                } while (mayServe);
+                pursued.remove(suspect);
+              })
+          .wake();
+    }
+    return Done.DONE;
+  }
+
+  private void awaitReturn(Suspect suspect) {
+    while (holder(peers.catalog().state(), suspect).filter(node -> !node.up()).isPresent()) {
+      peers.scheduler().sleep(TIMEOUT);
+    }
+  }
+
+  private static Optional<Node> holder(CatalogState state, Suspect suspect) {
+    return state.tables().containsKey(suspect.id.table())
+        ? Peers.holders(state, suspect.id).stream()
+            .filter(it -> it.name().equals(suspect.node))
+            .findAny()
+        : Optional.empty();
+  }
+
+  /** Compares anew, since it may have been rebuilt. Returns whether it may still answer wrongly. */
+  private boolean fenceAgain(Suspect suspect) {
+    CatalogState state = peers.catalog().state();
+    Node node = holder(state, suspect).orElse(null);
+    if (node == null || isFenced(node, suspect.id)) {
+      return false;
+    }
+    Table table = requireNonNull(state.tables().get(suspect.id.table()));
+    Collection<List<Node>> camps = camps(state, table, suspect.id.shard());
+    settle(suspect.id, table.shards().get(suspect.id.shard()).released(), camps);
+    return camps.size() != 1
+        || camps.stream().noneMatch(camp -> camp.size() > 1 && camp.contains(node));
+  }
+
+  private boolean isFenced(Node node, CopyId id) {
+    return peers
+        .call(node, HealthCalls.REPORT, Done.DONE, TIMEOUT)
+        .handle((report, _) -> Optional.ofNullable(report).map(it -> it.copies().get(id)))
+        .join()
+        .filter(copy -> copy.condition() == HealthCalls.Condition.FENCED)
+        .isPresent();
+  }
+
+  /** Each node does this too, in case it fences late. But it may die first. */
+  private void noteFence() {
     peers.catalog().submit(new Command.NoteFence(), peers.scheduler().deadline(CATALOG_PATIENCE));
   }
 }

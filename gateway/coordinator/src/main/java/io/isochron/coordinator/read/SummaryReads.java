@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.schema.Backfill;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
@@ -21,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -113,30 +116,53 @@ public final class SummaryReads {
     return answers;
   }
 
-  /** Has each node that answers compare its summaries of a table with the rows at a delta. */
-  public List<Fault> check(Table table, long delta, Waiter waiter) {
+  /**
+   * Has each node compare its summaries of a table with the rows at a delta.
+   *
+   * @throws IsochronException if one has not, and has been asked for as long as allowed
+   */
+  public List<Fault> check(Table table, long delta, Duration maxWait, Waiter waiter) {
+    Deadline deadline = peers.scheduler().deadline(maxWait);
+    List<Fault> faults = new ArrayList<>();
+    Set<String> done = new HashSet<>();
+    while (true) {
+      ask(
+              holdersBut(done, table),
+              SummaryCalls.CHECK,
+              it -> target(table, delta, it),
+              SummaryCalls.Checked::done,
+              waiter)
+          .forEach(
+              (node, checked) -> {
+                done.add(node.name());
+                checked
+                    .wrong()
+                    .forEach((view, shards) -> faults.add(new Fault(node, view, shards)));
+              });
+      List<String> unchecked = holdersBut(done, table).keySet().stream().map(Node::name).toList();
+      if (unchecked.isEmpty()) {
+        return faults;
+      }
+      if (deadline.hasPassed()) {
+        throw SqlState.UNAVAILABLE.error(
+            "the summaries of materialized views on %s could not be checked within max_wait; see sys.nodes"
+                .formatted(unchecked));
+      }
+      peers.scheduler().sleep(Duration.ofMillis(50));
+    }
+  }
+
+  private Map<Node, List<Integer>> holdersBut(Set<String> done, Table table) {
     Map<Node, List<Integer>> byNode = new LinkedHashMap<>();
     CatalogState state = peers.catalog().state();
     for (int shard = 0; shard < table.shards().size(); shard++) {
       for (Node node : Peers.holders(state, new CopyId(table.id(), shard))) {
-        if (node.up()) {
+        if (!done.contains(node.name())) {
           byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard);
         }
       }
     }
-    List<Fault> faults = new ArrayList<>();
-    ask(
-            byNode,
-            SummaryCalls.CHECK,
-            it -> target(table, delta, it),
-            SummaryCalls.Checked::done,
-            waiter)
-        .forEach(
-            (node, checked) ->
-                checked
-                    .wrong()
-                    .forEach((view, shards) -> faults.add(new Fault(node, view, shards))));
-    return faults;
+    return byNode;
   }
 
   private SummaryCalls.Target target(Table table, long delta, List<Integer> shards) {

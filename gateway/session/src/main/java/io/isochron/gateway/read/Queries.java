@@ -292,7 +292,7 @@ public final class Queries {
           .cluster()
           .reads()
           .summaries()
-          .check(table, delta, session.cancellation()::await)
+          .check(table, delta, session.settings().maxWait(), session.cancellation()::await)
           .forEach(check::add);
     }
     session.cluster().progress().scrub(table.id(), check.disputed());

@@ -277,6 +277,20 @@ final class KeptView {
     return List.copyOf(wrong);
   }
 
+  /** A summary whose copy is behind cannot be checked, and will be read again once it is not. */
+  void requireApplied(SummaryCalls.Target target) {
+    for (int i = 0; i < target.shards().length; i++) {
+      int shard = target.shards()[i];
+      try (CopyHandle copy = services.copies().tryAcquire(new CopyId(table, shard))) {
+        if (copy != null
+            && byShard.containsKey(shard)
+            && copy.copy().applied() < target.needed()[i]) {
+          throw SqlState.UNAVAILABLE.error("its copy of shard %d is behind".formatted(shard));
+        }
+      }
+    }
+  }
+
   private boolean differs(Summary kept, int shard, long delta, Runnable check) {
     try (CopyHandle copy = services.copies().tryAcquire(new CopyId(table, shard))) {
       ShardSummaries known = byShard.get(shard);

@@ -108,6 +108,9 @@ final class KeptViews {
 
   /** For each view of a table that has wrong summaries, their shards. */
   Map<String, List<Integer>> verify(SummaryCalls.Target target, Runnable check) {
+    all().stream()
+        .filter(use -> use.key.table == target.table())
+        .forEach(use -> use.view.requireApplied(target));
     Map<String, List<Integer>> wrong = new TreeMap<>();
     for (Use use : all()) {
       if (use.key.table == target.table() && suits(use, target.delta())) {
