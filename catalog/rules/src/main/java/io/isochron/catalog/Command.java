@@ -18,6 +18,7 @@ import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
+import io.isochron.catalog.state.WriteBasis;
 import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
@@ -178,14 +179,29 @@ public sealed interface Command {
    *
    * @param readDelta as in a {@link Claim}, for the transaction that sends the stream
    * @param login as in an {@link Open}
+   * @param ofOwner whether it comes from the connection that means to commit the write
    */
   record OpenStream(
       long write,
       String user,
       List<Integer> tables,
       @Nullable Long readDelta,
-      @Since(4) @Nullable Login login)
-      implements Command {}
+      @Since(4) @Nullable Login login,
+      @Since(4) boolean ofOwner)
+      implements Command {
+    public OpenStream(
+        long write,
+        String user,
+        List<Integer> tables,
+        @Nullable Long readDelta,
+        @Nullable Login login) {
+      this(write, user, tables, readDelta, login, false);
+    }
+  }
+
+  /** Records what a shared write's transaction works from. Only its gateway may. */
+  @Since(4)
+  record SetBasis(long write, WriteBasis basis) implements Command {}
 
   /** Opens a stream as a try at a numbered part of its write. {@code PartStreams} gives its id. */
   record OpenPart(OpenStream stream, int part) implements Command {}

@@ -2,6 +2,7 @@ package io.isochron.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.isochron.testkit.postgres.Answer;
 import io.isochron.testkit.postgres.PostgresServer;
@@ -12,6 +13,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -66,6 +70,76 @@ class ConstraintAgreementTest extends GatewayTest {
         assertThat(anyViolation(answer(two.connection(), sql)))
             .as(story::toString)
             .isEqualTo(anyViolation(answer(postgres, sql)));
+      }
+    }
+  }
+
+  @Test
+  void aRestrictionHoldsUnlessACascadeFromAnEarlierParentHasTakenItsRow() throws SQLException {
+    try (Connection postgres = inOwnSchema()) {
+      for (String sql :
+          List.of(
+              "CREATE TABLE p (id INT PRIMARY KEY, code INT UNIQUE)",
+              "CREATE TABLE c (a INT REFERENCES p ON DELETE CASCADE, b INT REFERENCES p (code) ON DELETE RESTRICT)",
+              "INSERT INTO p SELECT i, -i FROM generate_series(1, 5) i",
+              "INSERT INTO c VALUES (2, -1), (3, -4), (5, -5)",
+              "DELETE FROM p WHERE id <= 2",
+              "DELETE FROM p WHERE id > 2",
+              "TABLE c")) {
+        assertThat(anyViolation(answer(two.connection(), sql)))
+            .as(sql)
+            .isEqualTo(anyViolation(answer(postgres, sql)));
+      }
+    }
+  }
+
+  /** PostgreSQL is given only the last change to each key, as one MERGE. */
+  @ParameterizedTest
+  @ValueSource(strings = {"NO ACTION", "RESTRICT", "CASCADE", "SET NULL"})
+  void aCopyThatRepeatsKeysActsAsItsLastChangesWould(String onDelete) throws Exception {
+    long seed = Long.getLong("seed", 1);
+    SplittableRandom random = new SplittableRandom(seed + onDelete.hashCode());
+    String onUpdate =
+        List.of("NO ACTION", "RESTRICT", "CASCADE", "SET NULL").get(random.nextInt(4));
+    try (Connection postgres = inOwnSchema()) {
+      List<Sql> both = List.of(new Sql(two.connection(), "p"), new Sql(postgres, "p"));
+      for (Sql sql : both) {
+        sql.run("CREATE TABLE p (id INT PRIMARY KEY, code INT UNIQUE)");
+        sql.run(
+            "CREATE TABLE c (id INT PRIMARY KEY, code INT REFERENCES p (code) ON DELETE %s ON UPDATE %s)"
+                .formatted(onDelete, onUpdate));
+      }
+      for (int round = 0; round < 30; round++) {
+        Map<Integer, String> last = new TreeMap<>();
+        StringBuilder csv = new StringBuilder();
+        for (int left = 2 + random.nextInt(5); left > 0; left--) {
+          int id = random.nextInt(3);
+          last.put(id, "%d,%d,%d".formatted(id, random.nextInt(6), random.nextInt(4) / 3));
+          csv.append(last.get(id)).append('\n');
+        }
+        String story = "seed %d, round %d, on update %s: %s".formatted(seed, round, onUpdate, csv);
+        String refusal =
+            answer(
+                    postgres,
+                    "MERGE INTO p USING (VALUES (%s)) s (id, code, op) ON p.id = s.id WHEN MATCHED AND op = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET code = s.code WHEN NOT MATCHED AND op = 0 THEN INSERT VALUES (s.id, s.code)"
+                        .formatted(String.join("), (", last.values())))
+                .state();
+        if (refusal.startsWith("23505")) {
+          continue; // PostgreSQL checks UNIQUE row by row, and so refuses more.
+        }
+        SQLException error =
+            catchThrowableOfType(
+                SQLException.class, () -> both.getFirst().copy("id, code, sys_op", csv.toString()));
+        assertThat(error == null ? "" : error.getSQLState().substring(0, 2))
+            .as(story)
+            .isEqualTo(refusal.startsWith("23") ? "23" : "");
+        String rows = "SELECT 'p', * FROM p UNION ALL SELECT 'c', * FROM c ORDER BY 1, 2";
+        assertThat(both.getFirst().run(rows)).as(story).isEqualTo(both.getLast().run(rows));
+        String children =
+            "DELETE FROM c; INSERT INTO c SELECT * FROM p WHERE id <> " + random.nextInt(3);
+        for (Sql sql : both) {
+          sql.run(children);
+        }
       }
     }
   }

@@ -32,6 +32,13 @@ abstract class GatewayTest {
     return opened.getLast();
   }
 
+  /** A connection whose next change is a numbered part of a write. */
+  Sql part(String write, int number) throws SQLException {
+    Sql sender = open(number % 2, "");
+    sender.run("SET write_part = " + number + "; SET write = '" + write + "'");
+    return sender;
+  }
+
   /** Waits until a query gives no row. */
   void awaitNone(String query) throws SQLException, InterruptedException {
     while (!two.run(query).isEmpty()) {

@@ -15,12 +15,6 @@ class WritePartsTest extends GatewayTest {
     return one.run("SELECT write_id()");
   }
 
-  private Sql part(String write, int number) throws SQLException {
-    Sql sender = open(number % 2, "");
-    sender.run("SET write_part = " + number + "; SET write = '" + write + "'");
-    return sender;
-  }
-
   @Test
   void theGreaterPartWinsWhicheverIsSentFirstAndEachCountsOnce() throws SQLException {
     String id = begin();
@@ -29,6 +23,17 @@ class WritePartsTest extends GatewayTest {
     part(id, 2).refuses(SqlState.UNIQUE_VIOLATION, "UPSERT INTO # VALUES (4, 'again', 40)");
     one.run("COMMIT");
     assertThat(one.rows()).isEqualTo("1,a,10;2,b,20;3,early,31");
+  }
+
+  @Test
+  void severalActionsFollowADeleteIntoOneRowAndOnFromThere() throws SQLException {
+    one.run(
+        "CREATE TABLE #c (id INT PRIMARY KEY, a BIGINT REFERENCES # ON DELETE SET NULL, b BIGINT REFERENCES # ON DELETE SET NULL,"
+            + " owner BIGINT REFERENCES # ON DELETE CASCADE, above INT REFERENCES #c ON DELETE CASCADE) WITH (shards = 1)");
+    one.run("INSERT INTO #c VALUES (1, 1, 1, 2, NULL), (2, 1, 2, 1, NULL), (3, 1, 2, 2, 2)");
+    one.run("SET max_wait = '10s'");
+    part(begin(), 0).run("DELETE FROM # WHERE id = 1");
+    assertThat(one.run("COMMIT; TABLE #c")).isEqualTo("1,null,null,2,null");
   }
 
   @Test

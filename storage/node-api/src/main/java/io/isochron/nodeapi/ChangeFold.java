@@ -7,9 +7,13 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeySort;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +23,22 @@ import org.jspecify.annotations.Nullable;
  * some columns takes the others from the change before it, or the defaults after a delete.
  */
 public final class ChangeFold {
+  /** What a statement gives a new row in the columns that it leaves out. */
+  public interface Defaults {
+    Vector defaults(int column, int rows);
+  }
+
+  /**
+   * Two changes to a key, of which one directly follows the other, by the places of their chunks.
+   */
+  public record Repeat(byte[] key, int earlier, int later, boolean followsDelete) {}
+
   private final List<@Nullable Patch> patches;
   private final int[] ids;
 
-  /** Every change, and then the defaults. */
+  private final IntFunction<? extends Defaults> defaultsOfChunk;
+
+  /** Every change. */
   private final Batch all;
 
   private final LongVector ops;
@@ -38,16 +54,21 @@ public final class ChangeFold {
    * Takes the changes to some keys, chunk by chunk in the order in which they take effect.
    *
    * @param patches for each chunk, that of its stream
-   * @param defaults one row of the value columns that are wanted
+   * @param wanted a batch of the value columns that are wanted, whatever its rows
    */
-  public ChangeFold(List<Batch> changes, List<@Nullable Patch> patches, Batch defaults) {
+  public ChangeFold(
+      List<Batch> changes,
+      List<@Nullable Patch> patches,
+      Batch wanted,
+      IntFunction<? extends Defaults> defaultsOfChunk) {
     this.patches = patches;
-    ids = ColumnIds.union(defaults.ids(), ColumnIds.KEY, ColumnIds.OP);
+    this.defaultsOfChunk = defaultsOfChunk;
+    ids = ColumnIds.union(wanted.ids(), ColumnIds.KEY, ColumnIds.OP);
     chunkOf =
         IntStream.range(0, changes.size())
             .flatMap(i -> IntStream.range(0, changes.get(i).rows()).map(_ -> i))
             .toArray();
-    all = Batch.concat(Stream.concat(changes.stream(), Stream.of(defaults)).toList());
+    all = Batch.concat(Stream.concat(changes.stream(), Stream.of(wanted)).toList());
     ops = all.longs(ColumnIds.OP);
     BytesVector keys = all.keys();
     int[] order = IntStream.range(0, chunkOf.length).toArray();
@@ -73,24 +94,65 @@ public final class ChangeFold {
             .toArray());
   }
 
-  private Batch rows(int[] changes) {
-    int defaultsRow = chunkOf.length;
-    Vector[] columns = new Vector[ids.length];
-    for (int column = 0; column < ids.length; column++) {
-      boolean[] keeps = chunksThatKeep(ids[column]);
-      int[] sources = changes.clone();
-      for (int i = 0; i < sources.length; i++) {
-        // A key's first change was filled from the committed row, and so stands as it is.
-        while (sources[i] != defaultsRow
-            && keeps[chunkOf[sources[i]]]
-            && previous[sources[i]] >= 0) {
-          int before = previous[sources[i]];
-          sources[i] = ops.get(before) == ColumnIds.DELETE ? defaultsRow : before;
-        }
+  /** In key order. */
+  public List<Repeat> repeats() {
+    List<Repeat> repeats = new ArrayList<>();
+    for (int end : last) {
+      for (int row = end; previous[row] >= 0; row = previous[row]) {
+        repeats.add(
+            new Repeat(
+                all.keys().get(row),
+                chunkOf[previous[row]],
+                chunkOf[row],
+                isDelete(previous[row])));
       }
-      columns[column] = all.column(ids[column]).select(sources, sources.length);
     }
-    return new Batch(changes.length, ids, columns);
+    return repeats;
+  }
+
+  private boolean isDelete(int change) {
+    return ops.get(change) == ColumnIds.DELETE;
+  }
+
+  private Batch rows(int[] changes) {
+    return new Batch(
+        changes.length,
+        ids,
+        IntStream.of(ids).mapToObj(id -> values(id, changes)).toArray(Vector[]::new));
+  }
+
+  private Vector values(int column, int[] changes) {
+    boolean[] keeps = chunksThatKeep(column);
+    int[] sources = changes.clone();
+    Map<Defaults, List<Integer>> anew = new LinkedHashMap<>();
+    for (int i = 0; i < sources.length; i++) {
+      // A key's first change was filled from the committed row, and so stands as it is.
+      while (!isDelete(sources[i]) && keeps[chunkOf[sources[i]]] && previous[sources[i]] >= 0) {
+        if (isDelete(previous[sources[i]])) {
+          anew.computeIfAbsent(defaultsOfChunk.apply(chunkOf[sources[i]]), _ -> new ArrayList<>())
+              .add(i);
+        }
+        sources[i] = previous[sources[i]];
+      }
+    }
+    Vector values = all.column(column).select(sources, sources.length);
+    if (anew.isEmpty()) {
+      return values;
+    }
+    int[] chosen = IntStream.range(0, sources.length).toArray();
+    List<Batch> choices = new ArrayList<>(List.of(only(column, values)));
+    int next = chosen.length;
+    for (Map.Entry<Defaults, List<Integer>> rows : anew.entrySet()) {
+      choices.add(only(column, rows.getKey().defaults(column, rows.getValue().size())));
+      for (int row : rows.getValue()) {
+        chosen[row] = next++;
+      }
+    }
+    return Batch.concat(choices).column(column).select(chosen, chosen.length);
+  }
+
+  private static Batch only(int column, Vector values) {
+    return new Batch(values.size(), new int[] {column}, new Vector[] {values});
   }
 
   private boolean[] chunksThatKeep(int column) {

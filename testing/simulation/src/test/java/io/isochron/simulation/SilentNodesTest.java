@@ -87,8 +87,7 @@ class SilentNodesTest {
           long began = scene.clock.nanoTime();
 
           ChangeStream second = write.stream(table.id());
-          assertThat(second.staged(table, Rows.rules(table)).find(keys))
-              .containsOnly(StoredRow.ABSENT);
+          assertThat(second.staged(table, Rows::rules).find(keys)).containsOnly(StoredRow.ABSENT);
           second.finish();
           Batch ofShard =
               new Batch(1, new int[] {ColumnIds.KEY}, new Vector[] {Rows.keys(Scene.keys(1))});

@@ -317,7 +317,7 @@ final class Writer {
         expected.putIfAbsent(edit.key(), Rows.DEFAULT);
       }
     }
-    List<StoredRow> found = write.staged(table, Rows.rules(table)).find(Rows.keys(Rows.KEYS));
+    List<StoredRow> found = write.staged(table, Rows::rules).find(Rows.keys(Rows.KEYS));
     for (int i = 0; i < found.size(); i++) {
       String key = Rows.KEYS.get(i);
       assertThat(found.get(i) != null)

@@ -2,6 +2,7 @@ package io.isochron.endtoend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -19,6 +20,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jdk.jfr.Recording;
@@ -56,6 +58,66 @@ class LoadingTest extends OnCluster {
     return first.rows("CHECK TABLE " + table).stream()
         .map(row -> row.split(",", 3)[2])
         .collect(Collectors.toSet());
+  }
+
+  @Test
+  void replacingATableChangesNoRowThatItsFileHas(@TempDir Path folder) throws Exception {
+    Path file = Files.writeString(folder.resolve("depots.csv"), "id,parent\n2,1\n3,\n");
+    Path pruned = Files.writeString(folder.resolve("pruned.csv"), "id,parent\n3,\n");
+    for (String action : List.of("CASCADE", "SET NULL")) {
+      first.run(
+          "CREATE TABLE depot (id INT PRIMARY KEY, parent INT REFERENCES depot ON DELETE %s) WITH (shards = 2)"
+              .formatted(action),
+          "CREATE TABLE dock (depot INT PRIMARY KEY REFERENCES depot ON DELETE CASCADE) WITH (shards = 2)",
+          "INSERT INTO depot VALUES (1, NULL), (2, 1), (3, NULL); INSERT INTO dock VALUES (1), (3)");
+      assertThatThrownBy(() -> load("depot", true, file))
+          .hasFieldOrPropertyWithValue("SQLState", "23503");
+      load("depot", true, pruned);
+      assertThat(first.rows("TABLE dock")).containsExactly("3");
+      first.run("DROP TABLE dock, depot");
+    }
+  }
+
+  @Test
+  void aLabelPassesOnlyForTheTableThatItLoaded(@TempDir Path folder) throws Exception {
+    Path file = Files.writeString(folder.resolve("rates.csv"), "1,10\n");
+    Callable<Long> monday =
+        () ->
+            Loader.load(
+                cluster.connection(), Load.of("tariff", List.of(file)).labelled("tariff"), _ -> {});
+    String swap =
+        "ALTER TABLE tariff RENAME TO swapped; ALTER TABLE next_tariff RENAME TO tariff; ALTER TABLE swapped RENAME TO next_tariff";
+    first.run(
+        "CREATE TABLE tariff (zone INT PRIMARY KEY, rate INT) WITH (shards = 2)",
+        "CREATE TABLE next_tariff (zone INT PRIMARY KEY, rate INT) WITH (shards = 2)");
+    long delta = monday.call();
+    first.run(swap);
+    assertThatThrownBy(monday::call).hasMessageContaining("another table");
+    first.run(swap, "ALTER TABLE tariff ALTER rate TYPE TEXT");
+    assertThat(monday.call()).isEqualTo(delta);
+  }
+
+  @Test
+  void aLoadStaysWithItsTableWhenItsNameComesToMeanAnother(@TempDir Path folder) throws Exception {
+    Path file =
+        Files.writeString(folder.resolve("parcels.csv"), "Parcels of today\n\nid,weight\n1,2.5\n");
+    String own = first.rows("SELECT current_user").getFirst();
+    String columns = " (id INT PRIMARY KEY, weight DECIMAL(4,1)) WITH (shards = 2)";
+    first.run("CREATE TABLE parcel" + columns, "CREATE SCHEMA " + own);
+    try {
+      // A note on how the file is read comes once the table is taken, and before any row is sent.
+      Loader.load(
+          cluster.connection(),
+          new Load("parcel", List.of(file), Dialect.of(true), null, Duration.ZERO, 0, false, 0),
+          _ ->
+              assertThatCode(
+                      () -> second.run("CREATE TABLE IF NOT EXISTS " + own + ".parcel" + columns))
+                  .doesNotThrowAnyException());
+      assertThat(first.rows("TABLE " + own + ".parcel")).isEmpty();
+      assertThat(first.rows("TABLE public.parcel")).containsExactly("1,2.5");
+    } finally {
+      first.run("DROP SCHEMA " + own + " CASCADE");
+    }
   }
 
   @Test

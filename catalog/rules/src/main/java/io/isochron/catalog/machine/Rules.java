@@ -115,9 +115,10 @@ public final class Rules {
       case Command.NoteFence _ -> draft.lastFence = draft.index;
       case Command.Open open -> Writes.open(draft, sender, open);
       case Command.OpenLate late -> Writes.openLate(draft, sender, late);
-      case Command.Extend extend -> Writes.extend(draft, extend);
+      case Command.Extend extend -> WriteParts.extend(draft, sender, extend);
+      case Command.SetBasis set -> WriteParts.setBasis(draft, sender, set);
       case Command.Rewind rewind -> Rewinds.rewind(draft, sender, rewind);
-      case Command.OpenStream open -> Writes.openStream(draft, sender, open);
+      case Command.OpenStream open -> WriteParts.openStream(draft, sender, open);
       case Command.OpenPart open -> WriteParts.open(draft, sender, open);
       case Command.Abandon abandon -> WriteParts.abandon(draft, sender, abandon);
       case Command.TakeOver takeOver -> WriteParts.takeOver(draft, sender, takeOver);

@@ -120,6 +120,26 @@ final class WriteParts {
     draft.put(write.withStreams(streams, write.staged()));
   }
 
+  static void extend(Draft draft, Boot sender, Command.Extend extend) {
+    if (draft.entryFormat >= 4) {
+      draft.write(extend.write()).requireOwner(sender);
+    }
+    Writes.extend(draft, extend);
+  }
+
+  static void openStream(Draft draft, Boot sender, Command.OpenStream open) {
+    if (open.ofOwner()) {
+      draft.write(open.write()).requireOwner(sender);
+    }
+    Writes.openStream(draft, sender, open);
+  }
+
+  static void setBasis(Draft draft, Boot sender, Command.SetBasis set) {
+    OpenWrite write = draft.write(set.write());
+    write.requireOwner(sender);
+    draft.put(write.withBasis(set.basis()));
+  }
+
   static void takeOver(Draft draft, Boot sender, Command.TakeOver takeOver) {
     OpenWrite write = Writes.joinable(draft, takeOver.write(), takeOver.user());
     if (write.gateway().equals(sender)) {

@@ -2,6 +2,7 @@ package io.isochron.catalog.state;
 
 import io.isochron.core.batch.Shards;
 import io.isochron.core.bytes.Since;
+import io.isochron.core.error.SqlState;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param branch null unless it was opened for definitions, or has run any
  * @param parts the numbered parts that have finished, each with the stream that counts for it
  * @param logins those who have worked on it under its user as their role
+ * @param basis null until it is shared
  */
 public record OpenWrite(
     long id,
@@ -41,7 +43,55 @@ public record OpenWrite(
     @Since(2) @Nullable Reservation reservation,
     @Since(3) @Nullable Branch branch,
     @Since(3) Map<Integer, Long> parts,
-    @Since(4) List<Login> logins) {
+    @Since(4) List<Login> logins,
+    @Since(4) @Nullable WriteBasis basis) {
+
+  /** One that has no basis yet. */
+  public OpenWrite(
+      long id,
+      Boot gateway,
+      String user,
+      @Nullable String label,
+      Instant openedAt,
+      List<Integer> tables,
+      boolean shared,
+      Map<Long, Boot> streams,
+      List<Staged> staged,
+      Map<Long, Patch> patches,
+      boolean brief,
+      List<Integer> newTables,
+      @Nullable Reservation reservation,
+      @Nullable Branch branch,
+      Map<Integer, Long> parts,
+      List<Login> logins) {
+    this(
+        id,
+        gateway,
+        user,
+        label,
+        openedAt,
+        tables,
+        shared,
+        streams,
+        staged,
+        patches,
+        brief,
+        newTables,
+        reservation,
+        branch,
+        parts,
+        logins,
+        null);
+  }
+
+  /** Refuses a gateway that has lost it to another. */
+  public void requireOwner(Boot sender) {
+    if (!gateway.equals(sender)) {
+      throw SqlState.NOT_PERMITTED.error(
+          "write %d has been resumed on %s, and is no longer this connection's"
+              .formatted(id, gateway.node()));
+    }
+  }
 
   /** What its rollback takes back. */
   public Undo undo() {
@@ -65,7 +115,8 @@ public record OpenWrite(
         reservation,
         branch,
         parts,
-        logins);
+        logins,
+        basis);
   }
 
   public OpenWrite withStreams(Map<Long, Boot> open, List<Staged> closed) {
@@ -85,7 +136,8 @@ public record OpenWrite(
         reservation,
         branch,
         parts,
-        logins);
+        logins,
+        basis);
   }
 
   public OpenWrite withPatches(Map<Long, Patch> all) {
@@ -105,7 +157,8 @@ public record OpenWrite(
         reservation,
         branch,
         parts,
-        logins);
+        logins,
+        basis);
   }
 
   public OpenWrite withParts(Map<Integer, Long> finished) {
@@ -125,7 +178,8 @@ public record OpenWrite(
         reservation,
         branch,
         finished,
-        logins);
+        logins,
+        basis);
   }
 
   public OpenWrite withLogin(Login login) {
@@ -146,7 +200,8 @@ public record OpenWrite(
         reservation,
         branch,
         parts,
-        all);
+        all,
+        basis);
   }
 
   public OpenWrite withGateway(Boot owner) {
@@ -166,7 +221,29 @@ public record OpenWrite(
         reservation,
         branch,
         parts,
-        logins);
+        logins,
+        basis);
+  }
+
+  public OpenWrite withBasis(WriteBasis told) {
+    return new OpenWrite(
+        id,
+        gateway,
+        user,
+        label,
+        openedAt,
+        tables,
+        shared,
+        streams,
+        staged,
+        patches,
+        brief,
+        newTables,
+        reservation,
+        branch,
+        parts,
+        logins,
+        told);
   }
 
   /** Whether some gateway is still working on one of its open streams. */
@@ -177,7 +254,7 @@ public record OpenWrite(
   public OpenWrite withReservation(Reservation reserved) {
     return new OpenWrite(
         id, gateway, user, label, openedAt, tables, shared, streams, staged, patches, brief,
-        newTables, reserved, branch, parts, logins);
+        newTables, reserved, branch, parts, logins, basis);
   }
 
   public OpenWrite prolonged() {
@@ -197,7 +274,8 @@ public record OpenWrite(
         reservation,
         branch,
         parts,
-        logins);
+        logins,
+        basis);
   }
 
   public OpenWrite withBranch(Branch changed) {
@@ -218,7 +296,8 @@ public record OpenWrite(
         reservation,
         changed,
         parts,
-        logins);
+        logins,
+        basis);
   }
 
   /** Its branch, which is empty if it has none. */

@@ -1,5 +1,6 @@
 package io.isochron.catalog.state;
 
+import io.isochron.core.bytes.Since;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.List;
@@ -8,10 +9,16 @@ import java.util.List;
  * Says of a stream that it named only some of a table's columns. Its rows are whole all the same,
  * with the other values taken from the committed table.
  *
- * @param kept the ids of the columns that it left out, ascending
+ * @param kept the ids of the columns that it left out, ascending; none if its rows are final as
+ *     they are
+ * @param generatesKeys whether it left out the key, so that each of its rows must be a new one
  */
-public record Patch(int table, List<Integer> kept) {
+public record Patch(int table, List<Integer> kept, @Since(4) boolean generatesKeys) {
   public static final int MOST_IN_A_WRITE = 50_000;
+
+  public Patch(int table, List<Integer> kept) {
+    this(table, kept, false);
+  }
 
   public static IsochronException tooMany() {
     return SqlState.LIMIT_EXCEEDED.error(

@@ -10,6 +10,7 @@ import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +66,7 @@ public final class AutocommitWrite {
       }
 
       @Override
-      public StagedRows staged(Table table, WholeRows rules) {
+      public StagedRows staged(Table table, Function<Table, WholeRows> rules) {
         return open().staged(table, rules);
       }
 

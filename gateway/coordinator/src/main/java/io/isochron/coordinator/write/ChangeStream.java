@@ -3,6 +3,7 @@ package io.isochron.coordinator.write;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
+import java.util.function.Function;
 
 /** The changes of one statement, on their way to the stage. One thread at a time. */
 public interface ChangeStream {
@@ -24,13 +25,18 @@ public interface ChangeStream {
    * The changes of the write's statements that had finished when this one began, as the nodes have
    * them. They may also show what this statement has added before the call.
    */
-  StagedRows staged(Table table, WholeRows rules);
+  StagedRows staged(Table table, Function<Table, WholeRows> rules);
 
   /**
    * Where the rest of the statement's changes go, if they name only some columns. The statement's
    * end is theirs too.
    */
   PatchStream patch(Patch patch);
+
+  /**
+   * The statement's keys come from a default, and other connections' streams may bring them too.
+   */
+  default void generatesKeys(int table) {}
 
   /** Of two streams joined to a write, the one with the greater order is later. 0 if not joined. */
   default long order() {

@@ -8,11 +8,13 @@ import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.bytes.Format;
 import io.isochron.engine.CopyId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A stream that the catalog knows of, so that its write cannot commit without all of it. */
@@ -49,11 +51,15 @@ final class JoinedStream implements ChangeStream {
   }
 
   @Override
-  public StagedRows staged(Table table, WholeRows rules) {
+  public StagedRows staged(Table table, Function<Table, WholeRows> rules) {
     OpenWrite open = Write.requireOpen(atStart, write);
     StagedChanges.Streams closed =
         new StagedChanges.Streams(
-            open.staged(), open.patches(), atStart.index() + 1, open.streams().keySet());
+            open.staged(),
+            open.patches(),
+            atStart.index() + 1,
+            open.streams().keySet(),
+            new FormerDefaults(write));
     return new StagedChanges(writes, write, closed, table, rules, maxWait);
   }
 
@@ -62,6 +68,19 @@ final class JoinedStream implements ChangeStream {
     patches = Map.of(id, patch);
     patching = new PatchStream(writes, write, id, patch.table(), maxWait);
     return patching;
+  }
+
+  @Override
+  public void generatesKeys(int table) {
+    if (Format.written() >= 4) {
+      patches = Map.of(id, new Patch(table, List.of(), true));
+    }
+  }
+
+  /** Whether no other stream has opened since its write stood so, with none running. */
+  boolean directlyFollows(OpenWrite idle) {
+    OpenWrite open = Write.requireOpen(atStart, write);
+    return open.streams().size() == 1 && open.staged().equals(idle.staged());
   }
 
   @Override

@@ -31,6 +31,7 @@ final class OwnStreams {
   private final long write;
   private final Duration maxWait;
   private final Stager stager;
+  private final FormerDefaults formerDefaults;
   private final NavigableMap<Long, Patch> patches = new TreeMap<>();
   private final NavigableMap<Long, PatchStream> patchStreams = new TreeMap<>();
 
@@ -44,6 +45,11 @@ final class OwnStreams {
     this.write = write;
     this.maxWait = maxWait;
     stager = writes.stager(write, stream, 0, true, maxWait);
+    formerDefaults = new FormerDefaults(write);
+  }
+
+  FormerDefaults formerDefaults() {
+    return formerDefaults;
   }
 
   /** The stream that changes now belong to. */
@@ -126,7 +132,8 @@ final class OwnStreams {
 
   /** Drains the streams, and begins one for what follows. */
   StagedChanges.Streams soFar() {
-    return new StagedChanges.Streams(drain(), Map.copyOf(patches), next(), Set.of());
+    return new StagedChanges.Streams(
+        drain(), Map.copyOf(patches), next(), Set.of(), formerDefaults);
   }
 
   void close() {

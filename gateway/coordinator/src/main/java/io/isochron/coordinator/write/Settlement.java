@@ -79,6 +79,7 @@ final class Settlement {
       CatalogState seen = Branches.seenBy(peers.catalog().state(), write);
       Set<Integer> tables =
           patches.values().stream()
+              .filter(patch -> !patch.kept().isEmpty())
               .map(Patch::table)
               .flatMap(id -> Stream.ofNullable(seen.tables().get(id)))
               .filter(table -> table.droppedAt() == 0)

@@ -3,6 +3,7 @@ package io.isochron.coordinator.write;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
@@ -14,7 +15,9 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.KeyedRow;
 import io.isochron.core.batch.StoredRow;
+import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Deadline;
@@ -33,6 +36,11 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,24 +61,37 @@ final class StagedChanges implements StagedRows {
    * @param before the first stream that is left out
    * @param running earlier ones that are left out too
    */
-  record Streams(List<Staged> staged, Map<Long, Patch> patches, long before, Set<Long> running) {}
+  record Streams(
+      List<Staged> staged,
+      Map<Long, Patch> patches,
+      long before,
+      Set<Long> running,
+      FormerDefaults formerDefaults) {}
 
   private final Writes writes;
   private final long write;
   private final Streams streams;
   private final Table table;
-  private final Batch defaults;
+  private final Function<Table, WholeRows> rules;
+  private final WholeRows present;
+  private final Map<Long, WholeRows> byStream = new ConcurrentHashMap<>();
   private final Duration maxWait;
   private final Map<Integer, Manifest> shards = new TreeMap<>();
 
   StagedChanges(
-      Writes writes, long write, Streams streams, Table table, WholeRows rules, Duration maxWait) {
+      Writes writes,
+      long write,
+      Streams streams,
+      Table table,
+      Function<Table, WholeRows> rules,
+      Duration maxWait) {
     this.writes = writes;
     this.write = write;
     this.streams = streams;
     this.table = table;
     this.maxWait = maxWait;
-    defaults = rules.defaults();
+    this.rules = rules;
+    present = rules.apply(table);
     Staged.withChunks(streams.staged).stream()
         .filter(it -> it.table() == table.id())
         .forEach(it -> shards.put(it.shard(), it.manifest()));
@@ -104,7 +125,12 @@ final class StagedChanges implements StagedRows {
               Arrays.copyOfRange(byShard.rows(), byShard.start(shard), byShard.end(shard));
           NavigableMap<byte[], @Nullable StoredRow> found = new TreeMap<>(Arrays::compareUnsigned);
           IntStream.of(places).forEach(place -> found.put(keys.get(place), null));
-          pages(shard, KeyRange.ALL, List.copyOf(found.keySet()), table.schema().valueIds())
+          pages(
+                  shard,
+                  KeyRange.ALL,
+                  List.copyOf(found.keySet()),
+                  table.schema().valueIds(),
+                  (_, fold) -> fold.all())
               .forEach(page -> putRows(page, found));
           IntStream.of(places).forEach(place -> rows[place] = found.get(keys.get(place)));
         });
@@ -122,11 +148,71 @@ final class StagedChanges implements StagedRows {
 
   @Override
   public BatchCursor changes(int shard, KeyRange range, int[] valueIds) {
-    return pages(shard, range, null, valueIds);
+    return pages(shard, range, null, valueIds, (_, fold) -> fold.all());
   }
 
+  /**
+   * Gives the final rows of a shard's keys that were changed again with only some columns.
+   *
+   * @param duplicate makes the error for a generated key that another change has met
+   */
+  void refold(int shard, Function<byte[], IsochronException> duplicate, Consumer<Batch> sink) {
+    pages(
+            shard,
+            KeyRange.ALL,
+            null,
+            new int[0],
+            (order, fold) -> repeatedKeys(order, fold, duplicate))
+        .forEach(
+            repeated -> {
+              List<byte[]> keys =
+                  IntStream.range(0, repeated.rows()).mapToObj(repeated.keys()::get).toList();
+              pages(
+                      shard,
+                      KeyRange.ALL,
+                      keys,
+                      table.schema().valueIds(),
+                      (_, fold) -> fold.patched())
+                  .forEach(sink);
+            });
+  }
+
+  private Batch repeatedKeys(
+      List<Long> order, ChangeFold fold, Function<byte[], IsochronException> duplicate) {
+    Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    for (ChangeFold.Repeat repeat : fold.repeats()) {
+      long earlier = order.get(repeat.earlier());
+      long later = order.get(repeat.later());
+      if (generatesKeys(later) && !repeat.followsDelete()
+          || generatesKeys(earlier) && !mayKnowOf(later, earlier)) {
+        throw duplicate.apply(repeat.key());
+      }
+      if (streams.patches.containsKey(later)) {
+        keys.add(repeat.key());
+      }
+    }
+    BytesVector ascending = new BytesVector(keys.size());
+    keys.forEach(ascending::append);
+    return new Batch(keys.size(), new int[] {ColumnIds.KEY}, new Vector[] {ascending});
+  }
+
+  private boolean generatesKeys(long stream) {
+    Patch patch = streams.patches.get(stream);
+    return patch != null && patch.generatesKeys();
+  }
+
+  /** Whether a stream can mean the rows of another. Parts run side by side, and so do not. */
+  private boolean mayKnowOf(long stream, long other) {
+    return !PartStreams.isPart(stream) && stream > PartStreams.openedAt(write, other);
+  }
+
+  /** The reader is given each page's fold, and the stream of each of its chunks. */
   private BatchCursor pages(
-      int shard, KeyRange range, @Nullable List<byte[]> keys, int[] valueIds) {
+      int shard,
+      KeyRange range,
+      @Nullable List<byte[]> keys,
+      int[] valueIds,
+      BiFunction<List<Long>, ChangeFold, Batch> reader) {
     Manifest whole = shards.get(shard);
     int[] columns = ColumnIds.union(valueIds, ColumnIds.KEY, ColumnIds.OP);
     return new BatchCursor() {
@@ -147,7 +233,7 @@ final class StagedChanges implements StagedRows {
                       rest,
                       keys == null ? null : within(keys, rest)));
           from = page.end;
-          Batch changes = page.fold(defaults.project(valueIds));
+          Batch changes = page.fold(present.defaults().project(valueIds), reader);
           if (changes.rows() > 0) {
             return changes;
           }
@@ -179,8 +265,9 @@ final class StagedChanges implements StagedRows {
       }
     }
 
-    Batch fold(Batch wantedDefaults) {
-      int[] columns = ColumnIds.union(wantedDefaults.ids(), ColumnIds.KEY, ColumnIds.OP);
+    Batch fold(Batch wanted, BiFunction<List<Long>, ChangeFold, Batch> reader) {
+      int[] columns = ColumnIds.union(wanted.ids(), ColumnIds.KEY, ColumnIds.OP);
+      List<Long> order = new ArrayList<>();
       List<Batch> changes = new ArrayList<>();
       List<@Nullable Patch> patches = new ArrayList<>();
       for (StageCalls.Finding chunk : findings.values()) {
@@ -188,11 +275,18 @@ final class StagedChanges implements StagedRows {
           Batch rows = PackedBatch.wrap(new ByteSource(chunk.rows())).unpack();
           rows = end == null ? rows : rows.slice(0, rows.keys().lowerBound(end));
           changes.add(table.schemas().getLast().conform(rows).project(columns));
+          order.add(chunk.place().stream());
           patches.add(streams.patches.get(chunk.place().stream()));
         }
       }
-      return new ChangeFold(changes, patches, wantedDefaults).all();
+      return reader.apply(
+          order, new ChangeFold(changes, patches, wanted, chunk -> rulesOf(order.get(chunk))));
     }
+  }
+
+  private WholeRows rulesOf(long stream) {
+    return byStream.computeIfAbsent(
+        stream, _ -> streams.formerDefaults.of(table.id(), stream).map(rules).orElse(present));
   }
 
   private Page read(StageCalls.Peek request) {

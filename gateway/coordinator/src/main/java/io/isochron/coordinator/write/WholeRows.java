@@ -1,11 +1,18 @@
 package io.isochron.coordinator.write;
 
 import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.Vector;
+import io.isochron.nodeapi.ChangeFold;
 
 /** A table's rules for its rows, which only those who read SQL's values know. Thread-safe. */
-public interface WholeRows {
-  /** One row of every value column's default. */
+public interface WholeRows extends ChangeFold.Defaults {
+  /** One row of every value column's constant default. */
   Batch defaults();
+
+  @Override
+  default Vector defaults(int column, int rows) {
+    return defaults().column(column).select(new int[rows], rows);
+  }
 
   /** Refuses changes that leave a row too large, or with a NULL that its column does not take. */
   void check(Batch changes);

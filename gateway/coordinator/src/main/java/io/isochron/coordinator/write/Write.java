@@ -1,9 +1,11 @@
 package io.isochron.coordinator.write;
 
 import static io.isochron.core.error.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.machine.Branches;
 import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Manifest;
@@ -12,6 +14,8 @@ import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.WriteBasis;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
@@ -25,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,6 +62,9 @@ public final class Write {
     }
   }
 
+  /** A shared write at a moment when no stream was running. */
+  private record Frozen(OpenWrite open, StagedChanges.Streams streams) {}
+
   private final Writes writes;
   private final long id;
   private final String user;
@@ -68,6 +76,7 @@ public final class Write {
 
   private @Nullable String label;
   private @Nullable Long readDelta;
+  private volatile @Nullable WriteBasis basis;
   private boolean shared;
   private boolean ended;
   private int events;
@@ -98,8 +107,11 @@ public final class Write {
 
   private List<Staged> corrections = List.of();
 
+  /** As {@link #refold} found it, if it was shared. */
+  private @Nullable Frozen refolded;
+
   /** As {@link #freeze} found it. */
-  private @Nullable OpenWrite frozen;
+  private @Nullable Frozen frozen;
 
   private CommitGuard guard = CommitGuard.NONE;
   private final WriteBranch branch;
@@ -117,9 +129,10 @@ public final class Write {
     label = claim.label();
     readDelta = claim.readDelta();
     shared = claim.shared();
-    branch = new WriteBranch(writes, id, maxWait);
+
     openedToDefine = open.defines();
     own = new OwnStreams(writes, id, maxWait);
+    branch = new WriteBranch(writes, id, own, maxWait);
     inline = new InlineRows(writes.couriers());
     brevity = new Brevity(writes.leases(), writes.peers().scheduler(), id, open.brief());
   }
@@ -225,8 +238,33 @@ public final class Write {
     List<Staged> mine = staging().drain();
     own.close();
     if (!mine.isEmpty()) {
-      writes.openStream(id, user, null, List.of(), readDelta, maxWait).finish(mine, own.patches());
+      openStream(List.of()).finish(mine, own.patches());
     }
+  }
+
+  private JoinedStream openStream(List<Integer> changed) {
+    return writes.openStream(
+        new Command.OpenStream(id, user, changed, readDelta, null, Format.written() >= 4), maxWait);
+  }
+
+  /** Null until it is about to be shared. */
+  public @Nullable WriteBasis basis() {
+    return basis;
+  }
+
+  /** Tells the catalog, for the connections that will join it or resume it. */
+  public void setBasis(WriteBasis told) {
+    if (Format.written() >= 4) {
+      writes.leases().submitUnsaved(new Command.SetBasis(id, told), maxWait);
+    }
+    basis = told;
+  }
+
+  /** It has been resumed. Streams may have taken its tables without knowing of its delta. */
+  void goOnFrom(@Nullable WriteBasis found) {
+    basis = found;
+    readDelta = found == null ? null : found.readDelta();
+    unchecked.addAll(tables);
   }
 
   /** Begins a statement that changes a table which this write holds. */
@@ -234,7 +272,7 @@ public final class Write {
     invariant(tables.contains(table), "a write changes only the tables that it holds");
     if (shared) {
       // Only the catalog can order this statement among those of other connections.
-      JoinedStream stream = writes.openStream(id, user, null, List.of(table), readDelta, maxWait);
+      JoinedStream stream = openStream(List.of(table));
       if (oldestMark != null) {
         stream.makeUndoable();
         undoable.add(stream);
@@ -258,7 +296,7 @@ public final class Write {
       }
 
       @Override
-      public StagedRows staged(Table table, WholeRows rules) {
+      public StagedRows staged(Table table, Function<Table, WholeRows> rules) {
         return Write.this.staged(table, rules);
       }
 
@@ -270,15 +308,13 @@ public final class Write {
   }
 
   /** Sends its changes so far to the nodes, and reads them back. If shared, it must be frozen. */
-  public StagedRows staged(Table table, WholeRows rules) {
+  public StagedRows staged(Table table, Function<Table, WholeRows> rules) {
+    return readBack(table, rules);
+  }
+
+  private StagedChanges readBack(Table table, Function<Table, WholeRows> rules) {
     if (frozen != null) {
-      StagedChanges.Streams all =
-          new StagedChanges.Streams(
-              frozen.staged(),
-              frozen.patches(),
-              writes.peers().catalog().state().index() + 1,
-              Set.of());
-      return new StagedChanges(writes, id, all, table, rules, maxWait);
+      return new StagedChanges(writes, id, frozen.streams, table, rules, maxWait);
     }
     invariant(!shared, "only a stream can say what a shared write has staged");
     return new StagedChanges(writes, id, staging().soFar(), table, rules, maxWait);
@@ -287,8 +323,19 @@ public final class Write {
   /** Gives a shared write as it stands. It will commit only if nobody has added to that. */
   public OpenWrite freeze() {
     frozen = null;
-    frozen = idle();
-    return frozen;
+    OpenWrite open = idle();
+    long next = writes.peers().catalog().state().index() + 1;
+    frozen =
+        new Frozen(
+            open,
+            new StagedChanges.Streams(
+                open.staged(), open.patches(), next, Set.of(), own.formerDefaults()));
+    return open;
+  }
+
+  /** What a shared write's statements have changed, without what has followed {@link #refold}. */
+  public StagedRows stagedByStatements(Table table, Function<Table, WholeRows> rules) {
+    return new StagedChanges(writes, id, requireNonNull(refolded).streams, table, rules, maxWait);
   }
 
   private void statementFailed() {
@@ -300,6 +347,9 @@ public final class Write {
 
   /** Has its commit recorded as an event. */
   public void describe(AuditEvent action) {
+    if (shared) {
+      var _ = asItStands();
+    }
     claims++;
     writes.leases().submitUnsaved(new Command.Describe(id, action), maxWait);
     events++;
@@ -408,6 +458,45 @@ public final class Write {
   }
 
   /**
+   * Puts right the rows that the nodes cannot, as their defaults are computed or have been changed
+   * since, and refuses a generated key that another stream has met. It must come after the last
+   * statement, and before any constraint looks at the final rows.
+   */
+  public void refold(
+      Function<Table, WholeRows> rules, BiFunction<Table, byte[], IsochronException> duplicate) {
+    Map<Long, Patch> patches = shared ? freeze().patches() : own.patches();
+    refolded = frozen;
+    if (patches.isEmpty()) {
+      return;
+    }
+    CatalogState seen = Branches.seenBy(writes.peers().catalog().state(), id);
+    for (Table table : Refold.tables(seen, patches, own.formerDefaults())) {
+      new Refold(table, rules.apply(table), () -> streamAfterAll(table.id()))
+          .run(
+              writes.peers().scheduler(),
+              readBack(table, rules),
+              key -> duplicate.apply(table, key));
+    }
+  }
+
+  /** Whether {@link #refold} may have anything to do. */
+  public boolean mayRefold() {
+    return shared || !own.patches().isEmpty();
+  }
+
+  private ChangeStream streamAfterAll(int table) {
+    if (refolded == null) {
+      return stream(table);
+    }
+    JoinedStream stream = openStream(List.of());
+    if (!stream.directlyFollows(refolded.open)) {
+      stream.fail();
+      throw stillRunning();
+    }
+    return stream;
+  }
+
+  /**
    * Puts right the rows of statements that named only some columns. It must come between the last
    * change and {@link #commit}.
    */
@@ -415,7 +504,7 @@ public final class Write {
     if (!shared && own.patches().isEmpty()) {
       return;
     }
-    OpenWrite open = frozen != null ? frozen : idle();
+    OpenWrite open = frozen != null ? frozen.open : idle();
     Map<Long, Patch> patches = shared ? open.patches() : own.patches();
     if (!patches.isEmpty()) {
       settled = shared ? open.staged() : staging().drain();
@@ -522,12 +611,19 @@ public final class Write {
         "write " + id + " was rolled back because a joined stream was still running at COMMIT");
   }
 
-  /** With all that other connections have done to it. */
+  /** With all that other connections have done to it. Refuses if one has resumed it. */
   private OpenWrite asItStands() {
     Catalog catalog = writes.peers().catalog();
-    return requireOpen(
-        shared ? Futures.join(catalog.fresh(OwnedWrites.atLeastAMoment(maxWait))) : catalog.state(),
-        id);
+    OpenWrite open =
+        requireOpen(
+            shared
+                ? Futures.join(catalog.fresh(OwnedWrites.atLeastAMoment(maxWait)))
+                : catalog.state(),
+            id);
+    if (shared) {
+      open.requireOwner(catalog.boot());
+    }
+    return open;
   }
 
   /** The write as it stands now, with no stream running. */
@@ -539,7 +635,11 @@ public final class Write {
           "write %d was rolled back because its part %d had not finished at COMMIT; send a failed part again first"
               .formatted(id, PartStreams.partOf(first)));
     }
-    if (!open.streams().isEmpty() || frozen != null && !frozen.staged().equals(open.staged())) {
+    if (!open.streams().isEmpty()
+        || frozen != null && !frozen.open.staged().equals(open.staged())
+        || refolded != null
+            && !(refolded.open.parts().equals(open.parts())
+                && refolded.open.patches().equals(open.patches()))) {
       throw stillRunning();
     }
     if (shared && readDelta != null) {

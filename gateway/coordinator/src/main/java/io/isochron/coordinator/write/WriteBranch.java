@@ -1,11 +1,17 @@
 package io.isochron.coordinator.write;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.machine.Branches;
 import io.isochron.catalog.state.Branch;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Patch;
+import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The definitions of an open write, as its own connection changes them. The catalog keeps them, in
@@ -14,6 +20,7 @@ import java.util.List;
 public final class WriteBranch {
   private final Writes writes;
   private final long write;
+  private final OwnStreams own;
   private final Duration maxWait;
 
   /** As the last command that was answered left it. */
@@ -24,7 +31,8 @@ public final class WriteBranch {
   /** Whether a command that got no answer may yet change it. */
   private boolean inDoubt;
 
-  WriteBranch(Writes writes, long write, Duration maxWait) {
+  WriteBranch(Writes writes, long write, OwnStreams own, Duration maxWait) {
+    this.own = own;
     this.writes = writes;
     this.write = write;
     this.maxWait = maxWait;
@@ -40,7 +48,17 @@ public final class WriteBranch {
 
   /** Runs one statement's definitions, as a {@link Command.Define}. Blocks. */
   public void define(List<Command.As> parts, List<String> absent) {
-    send(new Command.Define(write, ++step, parts, absent));
+    CatalogState earlier = writes.peers().catalog().state();
+    long entry = send(new Command.Define(write, ++step, parts, absent));
+    OpenWrite open = Write.requireOpen(writes.peers().catalog().state(), write);
+    Map<Long, Patch> patches = open.shared() ? open.patches() : own.patches();
+    for (int table : patches.values().stream().map(Patch::table).distinct().toList()) {
+      Table before = Branches.forStaging(earlier, write).tables().get(table);
+      Table after = writes.stateOf(write).tables().get(table);
+      if (before != null && after != null) {
+        own.formerDefaults().note(before, after, own.current(), entry);
+      }
+    }
   }
 
   /** What puts the branch back as it is now, any number of times. Only running that blocks. */
@@ -55,14 +73,17 @@ public final class WriteBranch {
     };
   }
 
-  private void send(Command command) {
+  /** Returns the index of its entry. */
+  private long send(Command command) {
+    long entry;
     try {
-      writes.leases().submitUnsaved(command, maxWait);
+      entry = writes.leases().submitUnsaved(command, maxWait).index();
     } catch (IsochronException e) {
       inDoubt |= e.state() == SqlState.UNAVAILABLE;
       throw e;
     }
     inDoubt = false;
     known = Write.requireOpen(writes.peers().catalog().state(), write).definitions();
+    return entry;
   }
 }

@@ -143,7 +143,8 @@ public final class Writes {
       int table,
       @Nullable Long readDelta,
       Duration maxWait) {
-    return openStream(write, user, login, List.of(table), readDelta, maxWait);
+    return openStream(
+        new Command.OpenStream(write, user, List.of(table), readDelta, login), maxWait);
   }
 
   /**
@@ -172,25 +173,17 @@ public final class Writes {
     try {
       OpenWrite open = Write.requireOpen(peers.catalog().state(), write);
       Command.Claim claim = new Command.Claim(open.tables(), null, open.label(), true);
-      return new Write(this, write, new Command.Open(user, claim), maxWait);
+      Write resumed = new Write(this, write, new Command.Open(user, claim), maxWait);
+      resumed.goOnFrom(open.basis());
+      return resumed;
     } catch (IsochronException e) {
       leases.drop(write);
       throw e;
     }
   }
 
-  JoinedStream openStream(
-      long write,
-      String user,
-      @Nullable Login login,
-      List<Integer> tables,
-      @Nullable Long readDelta,
-      Duration maxWait) {
-    return new JoinedStream(
-        this,
-        write,
-        leases.take(new Command.OpenStream(write, user, tables, readDelta, login), maxWait),
-        maxWait);
+  JoinedStream openStream(Command.OpenStream open, Duration maxWait) {
+    return new JoinedStream(this, open.write(), leases.take(open, maxWait), maxWait);
   }
 
   /** Readies changes for a stream, on the thread that made them. The caller may reuse its batch. */

@@ -106,6 +106,11 @@ public final class ChangeLayout implements WholeRows {
     return new ChangeLayout(table, table.schema().keyColumns());
   }
 
+  /** The same, with the defaults that a session computes. */
+  static WholeRows rulesOf(Table table, SessionState session) {
+    return new ChangeLayout(table, table.schema().keyColumns(), session);
+  }
+
   /** A column's default, or NULL, as a vector of one row. */
   static Vector defaultOf(DataType type, @Nullable String written, ZoneId zone) {
     Vector value = type.newVector(1);
@@ -296,21 +301,19 @@ public final class ChangeLayout implements WholeRows {
   }
 
   @Override
+  public Vector defaults(int column, int rows) {
+    return session == null
+        ? WholeRows.super.defaults(column, rows)
+        : defaults(schema.column(column), rows);
+  }
+
+  @Override
   public void check(Batch changes) {
     Locator byKey =
         (error, row, _) ->
             error.with(
                 IsochronException.Field.DETAIL,
                 "Key " + describe(changes.keys().get(row), ZoneOffset.UTC) + ".");
-    // The nodes that made these rows know only the constant defaults.
-    for (Column column : omitted) {
-      if (isComputed(column.id())
-          && IntStream.of(upserts(changes)).anyMatch(changes.column(column.id())::isNull)) {
-        throw SqlState.NOT_SUPPORTED.error(
-            "a write that others may join cannot delete a row and add it again without column \"%s\", whose default is computed"
-                .formatted(column.name()));
-      }
-    }
     requireOmitted(withinLimits(changes, byKey), byKey);
   }
 

@@ -251,6 +251,8 @@ public final class Changes {
         named + (change.assigned().stream().anyMatch(schema::isKey) ? schema.keyIds().size() : 0);
     if (change.verb() == Statement.Verb.UPDATE) {
       writer.assignsOnly(change.assigned().stream().map(Column::id).toList());
+    } else if (change.verb() == Statement.Verb.UPSERT) {
+      writer.mayRepeatKeys();
     }
     long op = change.verb() == Statement.Verb.DELETE ? ColumnIds.DELETE : ColumnIds.UPSERT;
     BiConsumer<Rows, Batch> sink =

@@ -124,6 +124,7 @@ public final class CopyLoad {
     onlyInserts = !rights.has(Right.UPDATE, Securable.table(table.id()));
     List<Column> columns = columns(table, names);
     layout = writer.layout(columns);
+    writer.mayRepeatKeys();
     if (opColumn >= 0) {
       writer.mayMixDeletes();
       if (layout.generatesKeys()) {

@@ -134,7 +134,9 @@ public final class LoneChange {
         Snapshot snapshot = new Snapshot(session, parameters).knowing(locked);
         return Changes.runAndCommit(session, statement, locked, snapshot, parameters, planner);
       } catch (IsochronException e) {
-        if (e.state() != SqlState.TABLE_BUSY) {
+        // A refusal that names a table is for one that a longer write holds.
+        if (e.state() != SqlState.TABLE_BUSY
+            || e.fields().containsKey(IsochronException.Field.TABLE)) {
           throw e;
         }
         if (deadline.hasPassed()) {

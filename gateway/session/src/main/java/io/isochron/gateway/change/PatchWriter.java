@@ -102,6 +102,12 @@ final class PatchWriter {
   /** Whether no earlier change of the write can have made a row that the committed table lacks. */
   private final boolean isFirst;
 
+  /**
+   * Whether each row stands by itself. A key that comes twice has had its defaults computed twice,
+   * and a chunk keeps only the later row. No such statement has deletes.
+   */
+  private final boolean areFinal;
+
   private List<CompletableFuture<Part>> gathered = new ArrayList<>();
   private long gatheredBytes;
   private long fillingBytes;
@@ -123,8 +129,12 @@ final class PatchWriter {
     cancellation = session.cancellation();
     stored = new CommittedRows(committed);
     isFirst = !session.transaction().overlay().mayHaveChanged(table.id());
+    areFinal = isFirst && !table.schema().defaults().isEmpty();
     stream =
-        statement.patch(new Patch(table.id(), IntStream.of(layout.omittedIds()).boxed().toList()));
+        statement.patch(
+            new Patch(
+                table.id(),
+                areFinal ? List.of() : IntStream.of(layout.omittedIds()).boxed().toList()));
     memory = session.memory().hold("changes of only some columns");
   }
 
@@ -216,7 +226,11 @@ final class PatchWriter {
         watch.accept(whole, within);
       }
       stream.add(whole);
-      layer.addPatch(whole, layout::over);
+      if (areFinal) {
+        layer.add(whole);
+      } else {
+        layer.addPatch(whole, layout::over);
+      }
     }
   }
 }

@@ -1,7 +1,11 @@
 package io.isochron.gateway.change;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.state.Reference;
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.StagedRows;
+import io.isochron.coordinator.write.Write;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.error.SqlState;
@@ -14,14 +18,18 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.rows.Rows;
+import io.isochron.executor.rows.Selection;
 import io.isochron.gateway.constraint.Checks;
 import io.isochron.gateway.constraint.Departures;
 import io.isochron.gateway.constraint.Expressions;
 import io.isochron.gateway.constraint.LatestRows;
 import io.isochron.gateway.constraint.LatestRows.Values;
+import io.isochron.gateway.constraint.Restrictions;
 import io.isochron.gateway.constraint.SharedRows;
+import io.isochron.gateway.constraint.Violations;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.ValueSet;
+import io.isochron.gateway.settings.Setting;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -51,6 +59,16 @@ public final class ReferentialActions {
    * write until then, so they are read back, and again after each round of actions.
    */
   public static void beforeCommit(SessionState session) {
+    Write write = session.transaction().ownWrite();
+    if (write != null) {
+      write.refold(
+          table -> ChangeLayout.rulesOf(table, session),
+          (table, key) ->
+              Violations.of(
+                      session,
+                      session.definitions().over(session.cluster().catalog().state()).state())
+                  .duplicateKey(table, key));
+    }
     for (boolean again = session.transaction().ownsSharedWrite(); again; ) {
       ReferentialActions actions = new ReferentialActions(session);
       actions.actOn(sink -> SharedRows.watchAll(session, sink));
@@ -82,6 +100,11 @@ public final class ReferentialActions {
     return session.transaction().ownsSharedWrite();
   }
 
+  /** All the rows of such a table are the write's own, also those that it had no need to send. */
+  private boolean isReplaced(Table table) {
+    return Integer.toString(table.id()).equals(session.settings().ifSet(Setting.REPLACED_TABLE));
+  }
+
   private void act(Departures gone, boolean ofDeleted) {
     Constraint.ForeignKey key = gone.reference().key();
     ValueSet set = ofDeleted ? gone.deleted() : gone.updated();
@@ -90,7 +113,8 @@ public final class ReferentialActions {
       return;
     }
     if (action == Action.NO_ACTION
-        || isShared() && !ofDeleted
+        || isShared()
+            && (!ofDeleted || action != Action.RESTRICT && isReplaced(gone.reference().child()))
         || action == Action.RESTRICT && set.isEverything()) {
       gone.leaveToCheck(session, set);
       return;
@@ -103,16 +127,11 @@ public final class ReferentialActions {
                         "constraint \"%s\" has been changed meanwhile; retry the transaction"
                             .formatted(key.name())));
     try (LatestRows latest = new LatestRows(session)) {
-      if (set.isEverything()) {
-        throw SqlState.LIMIT_EXCEEDED.error(
-            "this statement changes too many rows for the action of constraint \"%s\"; change fewer at a time"
-                .formatted(key.name()));
-      }
-      Values values = Values.of(set);
+      Values values = gone.toFollow(set);
       if (ofDeleted) {
-        // A COPY may have put a row back after deleting it.
-        values = latest.missing(latest.table(key.parent()), key.parentColumns(), values);
+        Restrictions.requireNoneBefore(session, gone, waiting);
       }
+
       if (action == Action.RESTRICT) {
         Checks.requireUnreferenced(session, latest, held, values);
       } else {
@@ -148,19 +167,40 @@ public final class ReferentialActions {
     void change(LatestRows latest, Values values) {
       try {
         Consumer<Rows> sink = rows -> write(rows, values.types());
-        if (isShared()) {
+        if (isShared() && action == Action.SET_DEFAULT) {
+          // The default may be the very value, which the next round would find again.
           latest.matchingUnchanged(child, columns, key.columns(), values, sink);
+        } else if (isShared()) {
+          latest.matching(child, columns, key.columns(), values, unlessOwn(sink));
         } else {
           latest.matching(child, columns, key.columns(), values, sink);
         }
         if (writer != null) {
           waiting.addAll(writer.finishUnchecked());
+          if (isShared()) {
+            var _ = session.transaction().freeze();
+          }
         }
       } finally {
         if (writer != null) {
           writer.fail();
         }
       }
+    }
+
+    /** Leaves out the rows that a shared write's statements have changed. */
+    private Consumer<Rows> unlessOwn(Consumer<Rows> sink) {
+      StagedRows own =
+          requireNonNull(session.transaction().ownWrite())
+              .stagedByStatements(child, ChangeLayout::rulesOf);
+      ChangeLayout layout = new ChangeLayout(child, columns);
+      return rows -> {
+        var found = own.find(layout.arrange(rows, ColumnIds.DELETE).keys());
+        Selection others = new Selection(rows.count()).keep(row -> found.get(row) == null);
+        if (others.size() > 0) {
+          sink.accept(others.of(rows));
+        }
+      };
     }
 
     private void write(Rows rows, List<DataType> valueTypes) {

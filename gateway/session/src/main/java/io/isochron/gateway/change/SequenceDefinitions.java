@@ -69,6 +69,9 @@ public final class SequenceDefinitions {
                   List<TableName> names,
                   boolean ifExists,
                   boolean cascade) -> {
+            if (cascade) {
+              session.definitions().takeLabel(); // Defaults may go with them.
+            }
             List<String> stored =
                 names.stream()
                     .filter(name -> !ifExists || exists.test(name))

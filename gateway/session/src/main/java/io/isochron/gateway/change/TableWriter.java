@@ -20,7 +20,6 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.plan.Expr;
-import io.isochron.executor.rows.Rows;
 import io.isochron.executor.rows.Selection;
 import io.isochron.gateway.constraint.Checks;
 import io.isochron.gateway.constraint.Departures;
@@ -65,6 +64,10 @@ final class TableWriter {
   private @Nullable StagedRows staged;
   private @Nullable AbsenceCheck absence;
   private @Nullable KeyMoves moves;
+
+  /** Stands in for {@link #keys} where a sequence gives them, so that there may be any number. */
+  private @Nullable NumberRuns drawn;
+
   private long rows;
   private final Violations violations;
 
@@ -174,6 +177,13 @@ final class TableWriter {
     return IntStream.of(keys.number(offered)).allMatch(keys::add);
   }
 
+  /** As {@link RowWatch#mayRepeatKeys}. */
+  void mayRepeatKeys() {
+    if (watch != null) {
+      watch.mayRepeatKeys();
+    }
+  }
+
   void mayMixDeletes() {
     mixesDeletes = true;
   }
@@ -188,15 +198,15 @@ final class TableWriter {
   /** Shows whole rows and deletes to the constraints. Any thread may, in any order. */
   void check(Batch changes, ChangeLayout.Locator locator) {
     if (watch != null) {
-      checkNew(changes, locator);
-      watch.noteReplaced(changes, null, wanted -> visible().lookup(wanted));
+      test(changes, locator);
+      watch.noteChanged(changes, null, wanted -> visible().lookup(wanted));
     }
   }
 
   private void checkNew(Batch changes, ChangeLayout.Locator locator) {
     if (watch != null) {
       test(changes, locator);
-      watch.noteWritten(changes);
+      watch.noteInserted(changes);
     }
   }
 
@@ -321,7 +331,7 @@ final class TableWriter {
         });
   }
 
-  /** A shared write takes only generated keys, which no other connection is given. */
+  /** A shared write takes only generated keys. Its commit looks for them in the other streams. */
   private void requireAbsent(BytesVector offered, boolean areGenerated) {
     boolean amongOthers = areGenerated && overlay.isShared();
     if ((rows > FEW_ROWS || amongOthers) && absence == null) {
@@ -330,10 +340,9 @@ final class TableWriter {
           new AbsenceCheck(committed, amongOthers ? staged() : visible().staged(), this::duplicate);
     }
     List<StoredRow> before = absence == null ? lookUp(visible(), offered) : List.of();
-    int[] numbers = areGenerated && keysNeverRepeat() ? null : keys.number(offered);
+    IntPredicate isNew = areGenerated ? noteGenerated(offered) : note(offered);
     for (int row = 0; row < offered.size(); row++) {
-      if (!before.isEmpty() && before.get(row).exists()
-          || numbers != null && !keys.add(numbers[row])) {
+      if (!before.isEmpty() && before.get(row).exists() || !isNew.test(row)) {
         if (absence != null) {
           absence.add(offered, row);
           absence.finish(); // An earlier row's error comes first.
@@ -346,41 +355,59 @@ final class TableWriter {
     }
   }
 
-  /**
-   * Whether the key is one column, whose default is a random UUID or a sequence that never cycles.
-   */
-  private boolean keysNeverRepeat() {
-    List<Column> key = table().schema().keyColumns();
-    Expr value = layout(List.of()).defaultExpression(key.getFirst());
-    return key.size() == 1
-        && (value instanceof Expr.Cast cast && !cast.explicit() ? cast.operand() : value)
-            instanceof Expr.SessionCall call
-        && (call.name().equals(VolatileFunction.GEN_RANDOM_UUID.sqlName())
-            || call.name().equals(VolatileFunction.NEXTVAL.sqlName())
-                && requireNonNull(table().schema().defaults().get(key.getFirst().id()))
-                    .expression()
-                    .sequences()
-                    .values()
-                    .stream()
-                    .flatMap(id -> violations.state().sequences().find(id).stream())
-                    .anyMatch(it -> !it.options().cycles()));
+  /** What notes the key of a row, and says whether it is new to this statement. */
+  private IntPredicate note(BytesVector offered) {
+    int[] numbers = keys.number(offered);
+    return row -> keys.add(numbers[row]);
+  }
+
+  /** The same for keys from a default. Even a sequence may repeat, since anyone can set it back. */
+  private IntPredicate noteGenerated(BytesVector offered) {
+    Schema schema = table().schema();
+    Column first = schema.keyColumns().getFirst();
+    Expr value = layout(List.of()).defaultExpression(first);
+    String source =
+        schema.keyIds().size() == 1
+                && (value instanceof Expr.Cast cast && !cast.explicit() ? cast.operand() : value)
+                    instanceof Expr.SessionCall call
+            ? call.name()
+            : "";
+    if (source.equals(VolatileFunction.GEN_RANDOM_UUID.sqlName())) {
+      return _ -> true;
+    }
+    stream.generatesKeys(table().id());
+    if (source.equals(VolatileFunction.NEXTVAL.sqlName())
+        && schema.keyCodec().decode(offered)[0] instanceof LongVector numbers) {
+      NumberRuns runs = drawn == null ? new NumberRuns(incrementOf(first)) : drawn;
+      drawn = runs;
+      keyMemory.set(runs.byteSize());
+      return row -> runs.add(numbers.get(row));
+    }
+    return note(offered);
+  }
+
+  private long incrementOf(Column numbered) {
+    return requireNonNull(table().schema().defaults().get(numbered.id()))
+        .expression()
+        .sequences()
+        .values()
+        .stream()
+        .flatMap(id -> violations.state().sequences().find(id).stream())
+        .mapToLong(it -> it.options().increment())
+        .findFirst()
+        .orElse(1);
   }
 
   private IsochronException duplicate(byte[] key) {
-    Schema schema = table().schema();
-    return violations.duplicate(
-        table(),
-        Violations.keyName(violations.state(), table()),
-        schema.keyIds(),
-        new Rows(1, schema.keyCodec().decode(BytesVector.of(key))));
+    return violations.duplicateKey(table(), key);
   }
 
   /** Sends whole rows in the place of those of some keys, which may be other keys than theirs. */
   void update(BytesVector formerKeys, Batch changes) {
     rows += changes.rows();
-    checkNew(changes, ChangeLayout.Locator.NOWHERE);
+    test(changes, ChangeLayout.Locator.NOWHERE);
     if (watch != null) {
-      watch.noteReplaced(changes, formerKeys, wanted -> visible().lookup(wanted));
+      watch.noteChanged(changes, formerKeys, wanted -> visible().lookup(wanted));
     }
     Selection moved =
         new Selection(changes.rows())
@@ -500,7 +527,7 @@ final class TableWriter {
       staged =
           overlay.isComplete(table().id())
               ? overlay.of(table())
-              : stream.staged(table(), ChangeLayout.rulesOf(table()));
+              : stream.staged(table(), ChangeLayout::rulesOf);
     }
     return staged;
   }

@@ -31,7 +31,14 @@ public final class TablesFromQueries {
     String stored = session.searchPath().place(state, statement.table());
     Result empty = new Result.Completed("CREATE TABLE AS");
     if (statement.ifNotExists() && state.hasRelation(stored)) {
-      return empty;
+      return session
+          .definitions()
+          .run(
+              () -> {
+                session.definitions().takeLabel();
+                return empty;
+              },
+              false);
     }
     TableName table = SearchPath.qualified(state, stored);
     List<ColumnDefinition> columns =

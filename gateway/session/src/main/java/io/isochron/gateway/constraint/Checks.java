@@ -21,6 +21,7 @@ import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -130,7 +131,20 @@ public final class Checks {
   }
 
   private static void runOnHeld(SessionState session, Item item, ValueSet values) {
-    try (LatestRows latest = new LatestRows(session)) {
+    try {
+      run(session, new LatestRows(session), item, values);
+    } catch (IsochronException e) {
+      if (e.state() != SqlState.FOREIGN_KEY_VIOLATION || item.cause() != Cause.WRITTEN) {
+        throw e;
+      }
+      // It does not hold the parent, whose new row may be acknowledged before this gateway hears of
+      // it.
+      run(session, new LatestRows(session, session.catalogView()), item, values);
+    }
+  }
+
+  private static void run(SessionState session, LatestRows latest, Item item, ValueSet values) {
+    try (latest) {
       switch (asItIs(item, latest.state())) {
         case Constraint.Unique unique ->
             requireUnique(session, latest, item.table(), unique, values, true);
@@ -162,7 +176,7 @@ public final class Checks {
   /**
    * Refuses if two rows have one of some values, each of which a staged row has been given.
    *
-   * @param mayRepeat false if just one staged row has each, so that only the others need be read
+   * @param mayRepeat false if at most one staged row has each, so that the others mostly settle it
    */
   static void requireUnique(
       SessionState session,
@@ -185,22 +199,31 @@ public final class Checks {
     }
     UniqueValues counted = new UniqueValues(session, table.schema(), unique);
     KeyTable seen = new KeyTable(counted.types());
+    if (!mayRepeat) {
+      // The row that was given such a value may have been replaced within its statement.
+      AtomicBoolean isTaken = new AtomicBoolean();
+      latest.matchingUnchanged(
+          table,
+          counted.read(),
+          unique.columns(),
+          Values.of(values),
+          rows -> isTaken.compareAndSet(false, counted.of(rows).count() > 0));
+      if (!isTaken.get()) {
+        return;
+      }
+    }
     Consumer<Rows> refuse =
         rows -> {
           Rows found = counted.of(rows);
           int next = seen.size();
           int[] numbers = seen.add(found);
           for (int row = 0; row < found.count(); row++) {
-            if (!mayRepeat || numbers[row] != next++) {
+            if (numbers[row] != next++) {
               throw duplicate.apply(found.slice(row, row + 1));
             }
           }
         };
-    if (mayRepeat) {
-      latest.matching(table, counted.read(), unique.columns(), Values.of(values), refuse);
-    } else {
-      latest.matchingUnchanged(table, counted.read(), unique.columns(), Values.of(values), refuse);
-    }
+    latest.matching(table, counted.read(), unique.columns(), Values.of(values), refuse);
   }
 
   private static void requireParents(
@@ -217,12 +240,14 @@ public final class Checks {
                 ? violations.orphan(child, key, value)
                 : violations.stillReferenced(child, key, value);
     if (!values.isEverything()) {
-      requireNoChild(
-          latest,
-          child,
-          key,
-          latest.missing(latest.table(key.parent()), key.parentColumns(), Values.of(values)),
-          error);
+      Values missing =
+          latest.missing(latest.table(key.parent()), key.parentColumns(), Values.of(values));
+      List<Column> columns = Expressions.columns(child.schema(), key.columns());
+      if (item.cause() == Cause.WRITTEN && !key.validated()) {
+        latest.matchingChanged(child, columns, key.columns(), missing, refusing(columns, error));
+      } else {
+        requireNoChild(latest, child, key, missing, error);
+      }
       return;
     }
     Values value = new Validation(session, latest).orphan(child, key);
@@ -251,13 +276,13 @@ public final class Checks {
       Values values,
       Function<Values, IsochronException> error) {
     List<Column> columns = Expressions.columns(child.schema(), key.columns());
-    latest.matching(
-        child,
-        columns,
-        key.columns(),
-        values,
-        rows -> {
-          throw error.apply(new Values(Expressions.types(columns), rows));
-        });
+    latest.matching(child, columns, key.columns(), values, refusing(columns, error));
+  }
+
+  private static Consumer<Rows> refusing(
+      List<Column> columns, Function<Values, IsochronException> error) {
+    return rows -> {
+      throw error.apply(new Values(Expressions.types(columns), rows));
+    };
   }
 }

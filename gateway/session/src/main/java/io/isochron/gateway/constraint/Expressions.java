@@ -18,6 +18,7 @@ import io.isochron.executor.rows.Selection;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.bind.StoredExpressions;
+import java.time.ZoneId;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,11 @@ public final class Expressions {
           @Override
           public Resources newResources() {
             return Resources.NONE;
+          }
+
+          @Override
+          public ZoneId timeZone() {
+            return session.transaction().zoneOfRows();
           }
         };
     return gather(query.types(), query.run(context)::drain);

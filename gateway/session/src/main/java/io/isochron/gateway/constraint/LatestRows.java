@@ -66,10 +66,22 @@ public final class LatestRows implements AutoCloseable {
   private static final String VALUES = "values";
   private static final String ROWS = "rows";
 
-  /** Distinct rows of values. The first columns are looked for, and any others only come along. */
-  public record Values(List<DataType> types, Rows rows) {
+  /**
+   * Distinct rows of values. The first columns are looked for, and any others only come along.
+   *
+   * @param areOfChildren whether they are looked for in a parent, whose types say how they compare
+   */
+  public record Values(List<DataType> types, Rows rows, boolean areOfChildren) {
+    public Values(List<DataType> types, Rows rows) {
+      this(types, rows, false);
+    }
+
     public static Values of(ValueSet set) {
       return new Values(set.types(), set.rows());
+    }
+
+    private Expr equalTo(List<Expr> held, List<Expr> own) {
+      return areOfChildren ? equal(own, held) : equal(held, own);
     }
 
     private Plan plan() {
@@ -82,8 +94,12 @@ public final class LatestRows implements AutoCloseable {
   private final Map<Integer, StagedRows> staged = new HashMap<>();
 
   public LatestRows(SessionState session) {
+    this(session, session.definitions().over(session.cluster().catalog().state()));
+  }
+
+  LatestRows(SessionState session, CatalogView view) {
     this.session = session;
-    view = session.definitions().over(session.cluster().catalog().state());
+    this.view = view;
   }
 
   public CatalogState state() {
@@ -163,7 +179,8 @@ public final class LatestRows implements AutoCloseable {
   }
 
   /** Those of some values that no row of a table has in some columns, which identify its rows. */
-  public Values missing(Table table, List<Integer> ids, Values values) {
+  public Values missing(Table table, List<Integer> ids, Values wanted) {
+    Values values = new Values(wanted.types, wanted.rows, true);
     List<Column> columns = Expressions.columns(table.schema(), ids);
     Map<String, Supplier<RowCursor>> views = new HashMap<>(given(values));
     Plan present = scan(table, columns);
@@ -181,7 +198,7 @@ public final class LatestRows implements AutoCloseable {
             Plan.JoinKind.ANTI,
             values.plan(),
             present,
-            equal(held, ExprTrees.columns(values.types)));
+            values.equalTo(held, ExprTrees.columns(values.types)));
     return new Values(
         values.types, Expressions.gather(values.types, run(plan, views, this::overlaid)::drain));
   }
@@ -192,8 +209,14 @@ public final class LatestRows implements AutoCloseable {
    */
   public void matching(
       Table table, List<Column> wanted, List<Integer> ids, Values values, Consumer<Rows> sink) {
-    StagedRows changes = values.rows.count() == 0 ? null : staged(table);
     matchingUnchanged(table, wanted, ids, values, sink);
+    matchingChanged(table, wanted, ids, values, sink);
+  }
+
+  /** As {@link #matching}, among the rows that the write has changed. */
+  void matchingChanged(
+      Table table, List<Column> wanted, List<Integer> ids, Values values, Consumer<Rows> sink) {
+    StagedRows changes = values.rows.count() == 0 ? null : staged(table);
     if (changes != null) {
       Plan rows = new Plan.SystemView(ROWS, Expressions.types(wanted));
       Map<String, Supplier<RowCursor>> views = new HashMap<>(given(values));
@@ -247,7 +270,8 @@ public final class LatestRows implements AutoCloseable {
     List<Expr> columns =
         Stream.concat(ExprTrees.columns(scan.types()).stream(), parameters.stream()).toList();
     Query query =
-        Query.prepare(new Plan.Project(new Plan.Filter(scan, equal(held, parameters)), columns));
+        Query.prepare(
+            new Plan.Project(new Plan.Filter(scan, values.equalTo(held, parameters)), columns));
     int count = values.rows.count();
     for (int done = 0; done < count; done += LOOKUPS_AT_ONCE) {
       Queue<Rows> found = new ConcurrentLinkedQueue<>();
@@ -338,15 +362,28 @@ public final class LatestRows implements AutoCloseable {
     List<Expr> wanted =
         ExprTrees.map(
             ExprTrees.columns(values.types), it -> ExprTrees.shift(it, rows.types().size()));
-    return new Plan.Join(Plan.JoinKind.INNER, rows, values.plan(), equal(held, wanted));
+    return new Plan.Join(Plan.JoinKind.INNER, rows, values.plan(), values.equalTo(held, wanted));
   }
 
-  /** Whether each of some values equals the other at its place. */
-  static Expr equal(List<Expr> some, List<Expr> others) {
+  /** Whether each of a child's values equals its parent's. The longer list's rest is ignored. */
+  static Expr equal(List<Expr> child, List<Expr> parent) {
     return Exprs.and(
-        IntStream.range(0, some.size())
-            .mapToObj(i -> Exprs.compare(Comparison.EQUAL, some.get(i), others.get(i)))
+        IntStream.range(0, Math.min(child.size(), parent.size()))
+            .mapToObj(
+                i ->
+                    Exprs.compare(
+                        Comparison.EQUAL,
+                        paddedAs(child.get(i), parent.get(i).type()),
+                        parent.get(i)))
             .toList());
+  }
+
+  /** Trailing blanks count unless the parent's type is CHAR. */
+  private static Expr paddedAs(Expr value, DataType parent) {
+    boolean isPadded = parent.kind() == DataType.Kind.CHAR;
+    return isPadded == (value.type().kind() == DataType.Kind.CHAR)
+        ? value
+        : Exprs.coerce(value, isPadded ? DataType.BPCHAR : DataType.TEXT);
   }
 
   @Override

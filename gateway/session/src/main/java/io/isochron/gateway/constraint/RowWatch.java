@@ -29,12 +29,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +57,11 @@ public final class RowWatch implements AutoCloseable {
   private @Nullable Collection<Integer> assigned;
 
   private boolean isWholeWrite;
+
+  /** For each of the departures, if the statement may change a key twice. */
+  private final IdentityHashMap<Departures, DepartedRows> departed = new IdentityHashMap<>();
+
+  private final AtomicLong changeCount = new AtomicLong();
 
   /** Unless it {@code gathers}, it only tests CHECK constraints. */
   public RowWatch(SessionState session, CatalogState state, Table table, boolean gathers) {
@@ -85,21 +93,36 @@ public final class RowWatch implements AutoCloseable {
     assigned = columns;
   }
 
+  /** The statement may change a key several times. It must say so before its first change. */
+  public void mayRepeatKeys() {
+    departures.forEach(it -> departed.put(it, new DepartedRows(session, table, it)));
+  }
+
   /** It is shown every row that the write has staged, and not just one statement's. */
   void seesWholeWrite() {
     isWholeWrite = true;
   }
 
-  /** Whether {@link #noteReplaced} may need the old rows, since their keys do not say enough. */
+  /** Whether it may need the old rows, since their keys do not say enough. */
   public boolean mayLookUp() {
-    return departures.stream().anyMatch(it -> needsOldRows(it.reference().key()));
+    return departures.stream().anyMatch(it -> needsOldRows(it.reference()))
+        || written.keySet().stream().anyMatch(RowWatch::toleratesOrphans);
   }
 
-  /** Deleting a key that has no row must leave alone the orphans that a foreign key tolerates. */
-  private boolean needsOldRows(Constraint.ForeignKey key) {
+  private static boolean toleratesOrphans(Constraint constraint) {
+    return constraint instanceof Constraint.ForeignKey key && !key.validated();
+  }
+
+  /**
+   * Deleting a key that has no row must leave alone the orphans that a foreign key tolerates, or
+   * has yet to check.
+   */
+  private boolean needsOldRows(Reference reference) {
+    Constraint.ForeignKey key = reference.key();
     return !schema.keyIds().containsAll(key.parentColumns())
         || !key.validated()
-        || key.timing() != Constraint.Timing.NOT_DEFERRABLE
+        || (key.timing() != Constraint.Timing.NOT_DEFERRABLE
+                || reference.child().id() == table.id())
             && key.onDelete() != Constraint.Action.NO_ACTION;
   }
 
@@ -155,18 +178,47 @@ public final class RowWatch implements AutoCloseable {
     }
   }
 
-  /** Gathers the values that some changes give to rows. */
-  public void noteWritten(Batch changes) {
+  /** Gathers the values of some new rows. */
+  public void noteInserted(Batch changes) {
+    noteWritten(changes, null);
+  }
+
+  /**
+   * Gathers the values that some changes give to rows, and take from those to which others may
+   * refer.
+   *
+   * @param formerKeys the key that each row had before, if the changes move rows to other keys
+   * @param lookup gives the rows of some keys as they were before the statement
+   */
+  public void noteChanged(
+      Batch changes,
+      @Nullable BytesVector formerKeys,
+      Function<BytesVector, List<StoredRow>> lookup) {
+    FormerRows former =
+        new FormerRows(schema, requireNonNullElse(formerKeys, changes.keys()), lookup);
+    changeCount.addAndGet(changes.rows());
+    noteWritten(changes, former);
+    if (!departures.isEmpty()) {
+      noteReplaced(
+          changes, former, formerKeys == null && upsertsOf(changes).size() == changes.rows());
+    }
+  }
+
+  private void noteWritten(Batch changes, @Nullable FormerRows former) {
     Selection upserts = written.isEmpty() ? new Selection(0) : upsertsOf(changes);
     if (upserts.size() == 0) {
       return;
     }
     written.forEach(
         (constraint, gathered) -> {
-          Rows rows =
-              upserts.of(
-                  Expressions.rowsOf(
-                      changes, schema, Expressions.columns(schema, constraint.usedColumns())));
+          List<Column> columns = Expressions.columns(schema, constraint.usedColumns());
+          Rows all = Expressions.rowsOf(changes, schema, columns);
+          Selection given = upserts;
+          if (former != null && toleratesOrphans(constraint) && mayChange(constraint.columns())) {
+            IntPredicate differs = former.differFrom(all, columns);
+            given = upserts.copy().keep(at -> differs.test(upserts.get(at)));
+          }
+          Rows rows = given.of(all);
           Rows values =
               constraint instanceof Constraint.Unique unique
                   ? new UniqueValues(session, schema, unique).of(rows)
@@ -189,51 +241,30 @@ public final class RowWatch implements AutoCloseable {
     return Expressions.withoutNulls(rows).of(rows);
   }
 
-  /**
-   * Gathers the values that some changes take from rows to which others may refer.
-   *
-   * @param formerKeys the key that each row had before, if the changes move rows to other keys
-   * @param lookup gives the rows of some keys as they were before the statement
-   */
-  public void noteReplaced(
-      Batch changes,
-      @Nullable BytesVector formerKeys,
-      Function<BytesVector, List<StoredRow>> lookup) {
-    if (departures.isEmpty()) {
-      return;
-    }
-    BytesVector keys = requireNonNullElse(formerKeys, changes.keys());
-    boolean keepsKeys = formerKeys == null && upsertsOf(changes).size() == changes.rows();
-    List<StoredRow> stored = null;
+  private void noteReplaced(Batch changes, FormerRows former, boolean keepsKeys) {
     for (Departures gone : departures) {
       List<Integer> ids = gone.reference().key().parentColumns();
-      int[] valueIds =
-          ids.stream()
-              .filter(id -> !schema.keyIds().contains(id))
-              .mapToInt(id -> id)
-              .sorted()
-              .toArray();
-      if (!mayChange(ids) || keepsKeys && valueIds.length == 0 || gone.deleted().isEverything()) {
+      if (!mayChange(ids)
+          || keepsKeys && schema.keyIds().containsAll(ids)
+          || gone.deleted().isEverything()) {
         continue;
       }
-      Batch before = new Batch(keys.size(), new int[] {ColumnIds.KEY}, new Vector[] {keys});
-      Selection present = new Selection(keys.size());
-      if (needsOldRows(gone.reference().key())) {
-        stored = stored == null ? lookup.apply(keys) : stored;
-        before = StoredRow.toBatch(stored, valueIds).with(ColumnIds.KEY, keys);
-        List<StoredRow> found = stored;
-        var _ = present.keep(row -> found.get(row).exists());
-      }
+      Selection present =
+          needsOldRows(gone.reference()) ? former.present() : new Selection(changes.rows());
       List<Column> columns = Expressions.columns(schema, ids);
-      Rows old = Expressions.rowsOf(before, schema, columns);
-      Rows now = Expressions.rowsOf(changes, schema, columns);
+      LongVector ops = (LongVector) present.of(changes.longs(ColumnIds.OP));
+      Rows old = present.of(former.values(columns));
+      Rows now = present.of(Expressions.rowsOf(changes, schema, columns));
+      DepartedRows rows = departed.get(gone);
       Locks.holding(
           lock,
-          () ->
-              gone.add(
-                  (LongVector) present.of(changes.longs(ColumnIds.OP)),
-                  present.of(old),
-                  present.of(now)));
+          () -> {
+            Vector keys = present.of(former.keys());
+            Selection left = gone.add(keys, ops, old, now);
+            if (rows != null) {
+              rows.add(left.of(new Rows(old.count(), keys).beside(old)));
+            }
+          });
     }
   }
 
@@ -256,6 +287,10 @@ public final class RowWatch implements AutoCloseable {
         rest.remove();
       }
     }
+    if (changeCount.get() > 1) {
+      departures.replaceAll(it -> departed.containsKey(it) ? departed.get(it).ofFinalRows() : it);
+    }
+    departed.values().forEach(DepartedRows::close);
     List<Departures> all = List.copyOf(departures);
     departures.clear();
     return all;
@@ -282,5 +317,6 @@ public final class RowWatch implements AutoCloseable {
   public void close() {
     written.values().forEach(ValueSet::close);
     departures.forEach(Departures::close);
+    departed.values().forEach(DepartedRows::close);
   }
 }

@@ -86,8 +86,7 @@ public final class SharedRows {
                         if (isPatched) {
                           watch.test(changes, (error, _) -> error);
                         }
-                        watch.noteWritten(changes);
-                        watch.noteReplaced(changes, null, latest.committed(table)::lookup);
+                        watch.noteChanged(changes, null, latest.committed(table)::lookup);
                       }));
       watch.finish().forEach(sink);
     }

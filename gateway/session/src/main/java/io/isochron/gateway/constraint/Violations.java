@@ -9,6 +9,7 @@ import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.IsochronException;
@@ -16,6 +17,7 @@ import io.isochron.core.error.IsochronException.Field;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgvalues.ValueFormats;
@@ -61,6 +63,15 @@ public record Violations(CatalogState state, Rights rights, ZoneId zone) {
         check.name(),
         "check constraint \"%s\" of relation \"%s\" is violated by some row"
             .formatted(check.name(), name(table)));
+  }
+
+  public IsochronException duplicateKey(Table table, byte[] key) {
+    Schema schema = table.schema();
+    return duplicate(
+        table,
+        keyName(state(), table),
+        schema.keyIds(),
+        new Rows(1, schema.keyCodec().decode(BytesVector.of(key))));
   }
 
   public IsochronException duplicate(

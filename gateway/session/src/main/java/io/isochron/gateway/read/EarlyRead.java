@@ -165,6 +165,7 @@ abstract class EarlyRead<T> {
     long delta = tableDelta(state);
     return table != null
             && !session.definitions().mayBePending()
+            && !session.transaction().mustTellOfRead()
             && session.identity().mayRead(state, table.id())
             && !session.transaction().hasChanged(table.id(), session.settings(), state)
             && Math.max(delta, statementDelta(state)) <= state.lastDelta()

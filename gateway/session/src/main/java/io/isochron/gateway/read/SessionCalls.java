@@ -124,7 +124,7 @@ final class SessionCalls {
         session.settingScopes().set(setting, value, number(in, 2, row) == 1);
         yield session.settings().get(setting);
       }
-      case NOW -> session.transaction().startedAt();
+      case NOW -> session.transaction().now();
       case CURRENT_USER -> session.user();
       case CURRENT_DATABASE -> session.database();
       case CURRENT_SCHEMA -> schemas(false).findFirst().orElse(null);

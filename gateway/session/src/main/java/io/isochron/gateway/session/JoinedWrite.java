@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.WriteBasis;
 import io.isochron.coordinator.write.ChangeStream;
+import io.isochron.coordinator.write.Write;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
@@ -25,6 +27,7 @@ final class JoinedWrite {
   private @Nullable Long id;
 
   private long changes;
+  private volatile @Nullable WriteBasis basis;
 
   /** Whether its change is a numbered part. */
   private boolean isPart;
@@ -44,6 +47,11 @@ final class JoinedWrite {
 
   long id() {
     return requireNonNull(id);
+  }
+
+  /** That of the write, once the transaction has opened a stream of it. */
+  @Nullable WriteBasis basis() {
+    return basis;
   }
 
   /** How often the transaction has set out to change the write. */
@@ -88,6 +96,7 @@ final class JoinedWrite {
     }
     try {
       requireLabel(settings);
+      basis = Write.requireOpen(cluster.catalog().state(), id()).basis();
     } catch (IsochronException e) {
       stream.fail();
       throw e;

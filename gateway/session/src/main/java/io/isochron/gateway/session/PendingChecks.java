@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ public final class PendingChecks {
 
   /** What SET CONSTRAINTS has said: whether all are deferred, and whether some are, by name. */
   record Modes(@Nullable Boolean all, Map<String, Boolean> named) {}
+
+  /** How it stood at a savepoint, with the size of each set of values. */
+  record Mark(Modes modes, Map<ValueSet, Integer> sizes) {}
 
   private final Map<Item, ValueSet> unchecked = new LinkedHashMap<>();
 
@@ -91,12 +95,24 @@ public final class PendingChecks {
     modes = names.isEmpty() ? new Modes(deferred, Map.of()) : new Modes(modes.all, named);
   }
 
-  Modes modes() {
-    return modes;
+  Mark mark() {
+    return new Mark(
+        modes, unchecked.values().stream().collect(Collectors.toMap(it -> it, ValueSet::size)));
   }
 
-  void restore(Modes earlier) {
-    modes = earlier;
+  /** Forgets what the statements since a savepoint have left to check. */
+  void restore(Mark mark) {
+    modes = mark.modes;
+    for (var rest = unchecked.values().iterator(); rest.hasNext(); ) {
+      ValueSet values = rest.next();
+      Integer size = mark.sizes.get(values);
+      if (size == null) {
+        values.close();
+        rest.remove();
+      } else {
+        values.keepFirst(size);
+      }
+    }
   }
 
   /** The values that earlier statements have staged in a unique constraint's columns. */

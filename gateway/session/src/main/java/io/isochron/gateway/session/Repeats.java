@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * sooner on what its own first try has changed. One thread at a time.
  */
 final class Repeats {
-  /** The classes of the SQLSTATEs that may depend on rows or definitions. */
-  private static final Set<String> SUPERSEDED = Set.of("0A", "21", "22", "23", "2B", "42", "72");
+  /** The classes of the SQLSTATEs that say nothing of rows or definitions. */
+  private static final Set<String> UNRELATED =
+      Set.of("08", "25", "28", "40", "53", "55", "57", "58", "XX");
 
   private final SessionState session;
 
@@ -36,7 +37,7 @@ final class Repeats {
     Transaction transaction = session.transaction();
     String label = settings.ifSet(Setting.LABEL);
     return label != null
-        && SUPERSEDED.contains(error.state().code().substring(0, 2))
+        && !UNRELATED.contains(error.state().code().substring(0, 2))
         && !isAboutLabel(error)
         && settings.write() == null
         && transaction.lacksLabel(label)

@@ -9,6 +9,7 @@ import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.WriteBasis;
 import io.isochron.coordinator.write.AutocommitWrite;
 import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.coordinator.write.CommitGuard;
@@ -27,6 +28,7 @@ import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -49,7 +51,7 @@ public final class Transaction {
    * @param joinedChanges how many changes it had made to another connection's write
    */
   record Mark(
-      Write.@Nullable Mark write, int overlay, long joinedChanges, PendingChecks.Modes modes) {}
+      Write.@Nullable Mark write, int overlay, long joinedChanges, PendingChecks.Mark checks) {}
 
   private final Cluster cluster;
   private final SessionSettings scopes;
@@ -120,6 +122,19 @@ public final class Transaction {
 
   public Instant startedAt() {
     return startedAt;
+  }
+
+  /** What {@code now()} gives, which is the same in all the streams of a write. */
+  public Instant now() {
+    Write own = write;
+    WriteBasis basis = own == null ? joined.basis() : own.basis();
+    return basis == null ? startedAt : basis.startedAt();
+  }
+
+  /** The zone of its defaults and constraints, which is also the same in all those. */
+  public ZoneId zoneOfRows() {
+    WriteBasis basis = joined.basis();
+    return basis == null ? scopes.current().zone() : ZoneId.of(basis.zone());
   }
 
   /** Whether it lasts until COMMIT or ROLLBACK. */
@@ -224,6 +239,11 @@ public final class Transaction {
     return snapshot;
   }
 
+  /** Whether {@link #readAt} would block, as the catalog must know a shared write's delta. */
+  public boolean mustTellOfRead() {
+    return snapshot == null && write != null && write.basis() != null;
+  }
+
   /** Fixes the delta of its reads, unless that is fixed. */
   public void readAt(long delta) {
     hasRead = true;
@@ -232,6 +252,9 @@ public final class Transaction {
       reads.readsAt(delta);
     }
     if (snapshot == null && !scopes.current().isReadCommitted()) {
+      if (write != null && write.basis() != null) {
+        write.setBasis(write.basis().readingAt(delta));
+      }
       snapshot = delta;
     }
   }
@@ -258,7 +281,7 @@ public final class Transaction {
   }
 
   /** The write that it has opened, if any. */
-  @Nullable Write ownWrite() {
+  public @Nullable Write ownWrite() {
     return write;
   }
 
@@ -309,8 +332,8 @@ public final class Transaction {
   Mark mark() {
     takeLock();
     return write == null
-        ? new Mark(null, 0, joined.changes(), checks().modes())
-        : new Mark(write.mark(), overlay().mark(), joined.changes(), checks().modes());
+        ? new Mark(null, 0, joined.changes(), checks().mark())
+        : new Mark(write.mark(), overlay().mark(), joined.changes(), checks().mark());
   }
 
   /** Forgets a savepoint of its write, and all later ones. */
@@ -325,7 +348,7 @@ public final class Transaction {
 
   /** Undoes its work since a savepoint. If it throws, the work before that is gone too. */
   void rewind(Mark mark) {
-    checks().restore(mark.modes);
+    checks().restore(mark.checks);
     try {
       if (joined.changes() != mark.joinedChanges || joined.changes() > 0 && failed) {
         throw SqlState.NOT_SUPPORTED.error(
@@ -371,7 +394,7 @@ public final class Transaction {
   }
 
   boolean mayHaveUnchecked() {
-    return ownsSharedWrite() || checks != null && !checks.isEmpty();
+    return write != null && write.mayRefold() || checks != null && !checks.isEmpty();
   }
 
   public boolean ownsSharedWrite() {
@@ -414,7 +437,7 @@ public final class Transaction {
   StagedRows stagedRows(Table table, Function<Table, WholeRows> rules) {
     return overlay().isComplete(table.id())
         ? overlay().of(table)
-        : requireNonNull(write).staged(table, rules.apply(table));
+        : requireNonNull(write).staged(table, rules);
   }
 
   /** Refuses unless the settings allow changes. */
@@ -639,7 +662,11 @@ public final class Transaction {
           "write_id() needs an open transaction; BEGIN first");
     }
     overlay().share();
-    return claim(List.of(), true, settings).id();
+    Write shared = claim(List.of(), true, settings);
+    if (shared.basis() == null) {
+      shared.setBasis(new WriteBasis(startedAt, settings.zone().getId(), snapshot));
+    }
+    return shared.id();
   }
 
   /** Makes a shared write of another gateway its own, to commit or roll back. Returns its id. */
@@ -654,6 +681,7 @@ public final class Transaction {
           "resume_write() must begin its transaction, on a connection that has joined no write");
     }
     write = cluster.writes().takeOver(id, user, loginToTell(), settings.maxWait());
+    snapshot = write.basis() == null ? null : write.basis().readDelta();
     overlay().share();
     return id;
   }

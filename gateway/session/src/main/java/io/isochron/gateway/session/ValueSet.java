@@ -62,6 +62,21 @@ public final class ValueSet implements AutoCloseable {
     }
   }
 
+  /** 0 if it {@link #isEverything}. */
+  int size() {
+    return seen == null ? 0 : seen.size();
+  }
+
+  /** Forgets the values that came after so many, unless it has come to stand for all. */
+  void keepFirst(int count) {
+    if (count < size()) {
+      Rows kept = rows().slice(0, count);
+      addEverything();
+      seen = new KeyTable(types);
+      RowCursor.of(kept).drain(this::add);
+    }
+  }
+
   public void addEverything() {
     seen = null;
     columns = Rows.empty(types).columns();

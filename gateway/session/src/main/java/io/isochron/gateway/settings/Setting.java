@@ -19,6 +19,7 @@ public enum Setting {
   ENGINE("engine", "auto", value -> value.toLowerCase(Locale.ROOT)),
   WRITE("write", "", SettingValues.numberOr("")),
   WRITE_PART("write_part", "", SettingValues.numberOr("")),
+  REPLACED_TABLE("replaced_table", "", SettingValues.numberOr("")),
   OWN_CHANGES("own_changes", "refused", SettingValues::refusedOrVisible),
   ROLE("role", "none", SettingValues::shortText),
   MAX_WAIT("max_wait", "30s", SettingValues::span),

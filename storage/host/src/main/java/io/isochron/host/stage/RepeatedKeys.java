@@ -64,7 +64,9 @@ final class RepeatedKeys {
 
   PatchCalls.Settled settle() {
     List<@Nullable Patch> patches = chunks.stream().<@Nullable Patch>map(Chunk::patch).toList();
-    Batch rows = new ChangeFold(changesTo(suspects()), patches, defaults).patched();
+    ChangeFold.Defaults constants =
+        (column, count) -> defaults.column(column).select(new int[count], count);
+    Batch rows = new ChangeFold(changesTo(suspects()), patches, defaults, _ -> constants).patched();
     return new PatchCalls.Settled(PackedBatch.pack(rows), toHash);
   }
 

@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ final class Attempt implements AutoCloseable {
   private final Scratch scratch = new Scratch();
   private boolean connected;
   private boolean opened;
-  private boolean commitSent;
+  private @Nullable String sentFingerprint;
   private @Nullable String writeId;
 
   /** The load has a label. */
@@ -61,7 +62,6 @@ final class Attempt implements AutoCloseable {
             connections,
             turn,
             load.replace() ? senders : Math.min(2 * senders, inputs.mostPieces()),
-            load.tableName(),
             choice,
             notes);
   }
@@ -75,8 +75,9 @@ final class Attempt implements AutoCloseable {
     return connected;
   }
 
-  boolean commitSent() {
-    return commitSent;
+  /** Present once it has sent its COMMIT. */
+  Optional<String> sentFingerprint() {
+    return Optional.ofNullable(sentFingerprint);
   }
 
   /** The id of its write, if it got as far as learning that. */
@@ -104,21 +105,21 @@ final class Attempt implements AutoCloseable {
     progress.reached("opened");
     List<List<Piece>> files = inputs.pieces(columns, load.dialect(), tidy, notes);
     writeId = owner.answer().getFirst();
+    Target target = Target.of(owner.answer());
     if (twin != null) {
       requireUnused(owner, twin);
     }
     progress.reached("planned");
     String setUp = "SET write = " + Sql.literal(writeId) + "; " + setZone();
     long[] shares;
-    // Comparing takes as long as it takes. If this process dies, the connection closes.
-    String patient = load.replace() ? "SET idle_in_transaction_session_timeout = 0; " : "";
-    Owner holder = new Owner(connections, turn, owner, writeId, patient);
+    String replacing = load.replace() ? toReplace(owner, target) : "";
+    Owner holder = new Owner(connections, turn, owner, writeId, replacing);
     try {
       if (load.replace()) {
-        owner.run(patient);
-        shares = replace(holder, setUp, columns, files);
+        owner.run(replacing + "LOCK TABLE " + Sql.table(target.tableName()));
+        shares = replace(holder, target, setUp, columns, files);
       } else {
-        shares = send(holder, setUp, columns, joined(files));
+        shares = send(holder, target, setUp, columns, joined(files));
       }
     } catch (SQLException e) {
       if (!ServerError.isPassing(e) && !ServerError.is(e, SqlState.UNAVAILABLE)) {
@@ -136,9 +137,27 @@ final class Attempt implements AutoCloseable {
     }
     progress.reached("staged");
     beforeCommit.run();
-    return commit(
-        holder.connection(),
-        Loader.fingerprint(load, digests) + (load.deltaBytes() > 0 ? Loader.PART : ""));
+    return commit(holder.connection(), Loader.fingerprint(load, target.origin(), digests));
+  }
+
+  /** The settings of the connection that commits a replacement, each with its semicolon. */
+  private static String toReplace(WireConnection owner, Target target) throws SQLException {
+    // Comparing takes as long as it takes. If this process dies, the connection closes.
+    String patient = "SET idle_in_transaction_session_timeout = 0; ";
+    // A delete can come back to the table's own rows only if it is both a parent and a child.
+    String hasKey =
+        " AND EXISTS (SELECT 1 FROM pg_constraint WHERE contype = 'f' AND to_regclass("
+            + Sql.literal(Sql.table(target.tableName()))
+            + ") = ";
+    List<String> id =
+        owner.run(
+            "SELECT table_id FROM sys.tables WHERE table_name = "
+                + Sql.literal(target.storedName())
+                + hasKey
+                + "conrelid)"
+                + hasKey
+                + "confrelid)");
+    return id.isEmpty() ? patient : patient + "SET replaced_table = " + id.getFirst() + "; ";
   }
 
   /** If that write is committing, exactly one of the two wins, and the label then says which. */
@@ -159,6 +178,7 @@ final class Attempt implements AutoCloseable {
     owner.askToDescribe("SELECT * FROM " + table);
     // Opens the write to other connections, while the files' heads are being read.
     owner.ask("SELECT write_id()");
+    owner.ask(Target.query(load));
     owner.answer();
     opened = true;
     watchdog.watch(label);
@@ -190,7 +210,8 @@ final class Attempt implements AutoCloseable {
     return "SET TimeZone = " + Sql.literal(zone.equals("Z") ? "UTC" : zone) + "; ";
   }
 
-  private long[] send(Owner holder, String setUp, TableColumns columns, List<Piece> pieces)
+  private long[] send(
+      Owner holder, Target target, String setUp, TableColumns columns, List<Piece> pieces)
       throws SQLException {
     // A piece that has to be decoded here is slow, so more of those go at once.
     boolean areUnread = true;
@@ -199,7 +220,12 @@ final class Attempt implements AutoCloseable {
     }
     Transfers transfers = new Transfers(columns, load.dialect().zone(), choice, progress);
     return streams.send(
-        holder, setUp, transfers, pieces, areUnread || load.streams() > 0 ? senders : 2 * senders);
+        holder,
+        target.tableName(),
+        setUp,
+        transfers,
+        pieces,
+        areUnread || load.streams() > 0 ? senders : 2 * senders);
   }
 
   /** Frees the table before the failure is told, as closing the connection would a moment after. */
@@ -211,7 +237,8 @@ final class Attempt implements AutoCloseable {
     }
   }
 
-  private long[] replace(Owner holder, String setUp, TableColumns columns, List<List<Piece>> files)
+  private long[] replace(
+      Owner holder, Target target, String setUp, TableColumns columns, List<List<Piece>> files)
       throws SQLException {
     int empty = files.indexOf(List.<Piece>of());
     if (empty >= 0 && load.dialect().header()) {
@@ -220,10 +247,10 @@ final class Attempt implements AutoCloseable {
               + " is empty, without even a header, so --replace does not trust it");
     }
     WireConnection owner = holder.connection();
-    List<String> name = load.schemaAndName(owner);
+
     String ofTable =
         " WHERE table_schema = %s AND table_name = %s"
-            .formatted(Sql.literal(name.getFirst()), Sql.literal(name.getLast()));
+            .formatted(Sql.literal(target.schema()), Sql.literal(target.name()));
     List<String> key =
         owner.run(
             "SELECT column_name FROM information_schema.key_column_usage"
@@ -241,15 +268,22 @@ final class Attempt implements AutoCloseable {
             "SELECT column_name FROM information_schema.columns"
                 + ofTable
                 + " AND is_nullable = 'NO'");
-    Differences differences = new Differences(connections, columns, key, required, scratch);
+    Differences differences =
+        new Differences(
+            connections,
+            new TableColumns(target.tableName(), columns.fields()),
+            key,
+            required,
+            scratch);
     long[] digests = differences.read(joined(files), load.dialect().zone(), turn, progress);
-    send(holder, setUp, columns, differences.changes());
+    send(holder, target, setUp, columns, differences.changes());
     return digests;
   }
 
   private long commit(WireConnection owner, String fingerprint) throws SQLException {
-    commitSent = true;
-    owner.ask("SET LOCAL fingerprint = " + Sql.literal(fingerprint) + "; COMMIT");
+    sentFingerprint = fingerprint;
+    String stored = fingerprint + (load.deltaBytes() > 0 ? Loader.PART : "");
+    owner.ask("SET LOCAL fingerprint = " + Sql.literal(stored) + "; COMMIT");
     owner.ask("SELECT last_commit_delta()");
     owner.answer();
     progress.reached("committed");

@@ -1,11 +1,9 @@
 package io.isochron.loader.load;
 
 import io.isochron.client.Sql;
-import io.isochron.client.wire.WireConnection;
 import io.isochron.core.error.SqlState;
 import io.isochron.loader.input.Dialect;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -72,14 +70,6 @@ public record Load(
 
   public Load withFiles(List<Path> files) {
     return new Load(table, files, dialect, label, patience, streams, replace, deltaBytes, packing);
-  }
-
-  /** Those that the table's name means to a connection, or nothing if there is no such table. */
-  List<String> schemaAndName(WireConnection connection) throws SQLException {
-    return connection.run(
-        "SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass("
-            + Sql.literal(Sql.table(tableName()))
-            + ")");
   }
 
   String tableName() {

@@ -24,6 +24,7 @@ import java.security.NoSuchAlgorithmException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -69,6 +70,9 @@ public final class Loader {
 
   /** A COMMIT was sent, and nothing has shown since that it failed. */
   private boolean inDoubt;
+
+  /** The fingerprints of the COMMITs that were sent. */
+  private final Set<String> sent = new HashSet<>();
 
   /** A file that looked plain was not, so all are read cell by cell. */
   private boolean tidy;
@@ -250,8 +254,9 @@ public final class Loader {
         labelUnchecked &= busy.table().isEmpty();
       }
       if (attempt.wasOpened()) {
+        attempt.sentFingerprint().ifPresent(sent::add);
         inDoubt =
-            attempt.commitSent()
+            attempt.sentFingerprint().isPresent()
                 && (Gateways.isGatewayTrouble(e) || is(e, SqlState.OUTCOME_UNKNOWN));
       } else if (is(e, SqlState.UNIQUE_VIOLATION)) {
         labelUnchecked = labelGiven;
@@ -271,48 +276,63 @@ public final class Loader {
    */
   private long earlierDelta() throws SQLException {
     List<String> row;
-    List<String> created;
+    Target target;
+    long createdDelta;
     try (Connections own = gateways.another()) {
       WireConnection connection = own.open(turn, Retries.RECOVERY);
       row =
           connection.run(
-              "SELECT delta, fingerprint FROM sys.deltas WHERE label = " + Sql.literal(label));
-      String stored =
-          String.join(".", load.schemaAndName(connection)).replaceFirst("^public\\.", "");
-      created =
-          connection.run(
-              "SELECT created_delta FROM sys.tables WHERE table_name = " + Sql.literal(stored));
+              "SELECT delta, tables, fingerprint FROM sys.deltas WHERE label = "
+                  + Sql.literal(label));
+      if (!labelGiven) {
+        return Long.parseLong(row.getFirst());
+      }
+      List<String> found = connection.run(Target.query(load));
+      target = found.isEmpty() ? null : Target.of(found);
+      List<String> created =
+          target == null
+              ? List.of()
+              : connection.run(
+                  "SELECT created_delta FROM sys.tables WHERE table_name = "
+                      + Sql.literal(target.storedName()));
+      createdDelta = created.isEmpty() ? Long.MAX_VALUE : Long.parseLong(created.getFirst());
     }
     long delta = Long.parseLong(row.getFirst());
-    if (labelGiven
-        && !fingerprint(load, inputs.sources().parallelStream().mapToLong(Source::digest).toArray())
-            .equals(String.valueOf(row.getLast()).replace(PART, ""))) {
-      inDoubt = false;
+    String committed = String.valueOf(row.getLast()).replace(PART, "");
+    if (inDoubt && sent.contains(committed)) {
+      return delta;
+    }
+    inDoubt = false;
+    long[] digests = inputs.sources().parallelStream().mapToLong(Source::digest).toArray();
+    // Up to format 3, a fingerprint had the table's name as it was typed.
+    boolean isSame =
+        target != null
+            && (committed.equals(fingerprint(load, target.origin(), digests))
+                || committed.equals(fingerprint(load, Sql.plainName(load.tableName()), digests))
+                    && createdDelta <= delta
+                    && ("," + row.get(1) + ",").contains("," + target.storedName() + ","));
+    if (!isSame) {
+      String how =
+          createdDelta > delta
+              ? "to a table \"%s\" that has since been dropped, or to another table"
+                  .formatted(load.tableName())
+              : "with other input, or to another table";
       throw new SQLException(
-          "the label %s was committed as delta %d with other input; use a new label"
-              .formatted(label, delta),
+          "the label %s was committed as delta %d %s; use a new label".formatted(label, delta, how),
           SqlState.UNIQUE_VIOLATION.code());
     }
-    if (!inDoubt) {
-      if (created.isEmpty() || Long.parseLong(created.getFirst()) > delta) {
-        throw new SQLException(
-            "the label %s was committed as delta %d to a table \"%s\" that has since been dropped; use a new label"
-                .formatted(label, delta, load.tableName()),
-            SqlState.UNIQUE_VIOLATION.code());
-      }
-      notes.accept(
-          "nothing was loaded now: the label %s committed these files as delta %d, which later deltas may have changed or reverted; to load them again, use a new label"
-              .formatted(label, delta));
-    }
+    notes.accept(
+        "nothing was loaded now: the label %s committed these files as delta %d, which later deltas may have changed or reverted; to load them again, use a new label"
+            .formatted(label, delta));
     return delta;
   }
 
   /** Equal for loads of the same content, in the same order, read alike into the same table. */
-  static String fingerprint(Load load, long[] fileDigests) {
+  static String fingerprint(Load load, String table, long[] fileDigests) {
     String input =
         String.join(
             "\n",
-            Sql.plainName(load.tableName()),
+            table,
             load.dialect().signature(),
             String.valueOf(load.replace()),
             Arrays.toString(fileDigests));

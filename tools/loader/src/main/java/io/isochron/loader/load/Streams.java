@@ -36,6 +36,7 @@ final class Streams {
    */
   private record Job(
       Owner owner,
+      String table,
       String setUp,
       Transfers transfers,
       List<Piece> pieces,
@@ -43,7 +44,7 @@ final class Streams {
       AtomicLongArray digests) {}
 
   private final Connections connections;
-  private final String table;
+
   private final PackingChoice choice;
 
   private final Consumer<String> notes;
@@ -57,15 +58,9 @@ final class Streams {
 
   /** Begins to log in, while the write is still being opened. */
   Streams(
-      Connections connections,
-      int turn,
-      int count,
-      String table,
-      PackingChoice choice,
-      Consumer<String> notes) {
+      Connections connections, int turn, int count, PackingChoice choice, Consumer<String> notes) {
     this.choice = choice;
     this.connections = connections;
-    this.table = table;
 
     this.notes = notes;
 
@@ -81,12 +76,14 @@ final class Streams {
   }
 
   /** Returns each piece's digest once all are staged. */
-  long[] send(Owner owner, String setUp, Transfers transfers, List<Piece> pieces, int senders)
+  long[] send(
+      Owner owner, String table, String setUp, Transfers transfers, List<Piece> pieces, int senders)
       throws SQLException {
     AtomicLongArray digests = new AtomicLongArray(pieces.size());
     job.complete(
         Optional.of(
-            new Job(owner, setUp, transfers, pieces, new Semaphore(senders, true), digests)));
+            new Job(
+                owner, table, setUp, transfers, pieces, new Semaphore(senders, true), digests)));
     workers.finish();
 
     long[] result = new long[pieces.size()];
@@ -185,7 +182,7 @@ final class Streams {
                       + part
                       + "; "
                       + given.setUp
-                      + transfer.form().statement(table));
+                      + transfer.form().statement(given.table));
           given.digests.set(part, transfer.send());
         } finally {
           given.senders.release();
@@ -195,8 +192,8 @@ final class Streams {
         if (transfer != null) {
           transfer.undo();
         }
-        throw e instanceof ServerError refusal && refusal.line(table) != 0
-            ? new Refused(piece, refusal, refusal.line(table))
+        throw e instanceof ServerError refusal && refusal.line(given.table) != 0
+            ? new Refused(piece, refusal, refusal.line(given.table))
             : e;
       }
     }

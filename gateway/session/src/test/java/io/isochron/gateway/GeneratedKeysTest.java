@@ -1,0 +1,71 @@
+package io.isochron.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.core.error.SqlState;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A key that a sequence gives never replaces a row, nor is its row replaced unawares. */
+class GeneratedKeysTest extends GatewayTest {
+  private static final String GIVEN = "UPSERT INTO #s VALUES (2, 'given')";
+  private static final String DRAWN = "UPSERT INTO #s (name) VALUES ('one'), ('two')";
+  private static final String DELETE = "DELETE FROM #s WHERE id = 2";
+
+  private String begin() throws SQLException {
+    one.run(
+        "DROP TABLE IF EXISTS #s; CREATE TABLE #s (id SERIAL PRIMARY KEY, name TEXT) WITH (shards = 2)");
+    return one.run("BEGIN; SELECT write_id()");
+  }
+
+  @Test
+  void partsThatMeetInAGeneratedKeyAreRefusedWhicheverIsTheGreater() throws SQLException {
+    for (int number : List.of(0, 2)) {
+      String write = begin();
+      part(write, 1).run(DRAWN);
+      part(write, number).run(GIVEN);
+      assertThat(one.refuses(SqlState.UNIQUE_VIOLATION, "COMMIT").getDetail()).contains("(id)=(2)");
+      assertThat(one.run("TABLE #s")).isEmpty();
+    }
+  }
+
+  @Test
+  void twoPartsThatDrawOneNumberAreRefused() throws SQLException {
+    String write = begin();
+    part(write, 0).run(DRAWN);
+    part(write, 5).run("DELETE FROM #s WHERE id IN (1, 2)");
+    two.run("SELECT setval('#s_id_seq', 1, false)");
+    part(write, 1).run(DRAWN);
+    one.refuses(SqlState.UNIQUE_VIOLATION, "COMMIT");
+  }
+
+  @Test
+  void aDeleteFromBeforeAKeyWasDrawnDoesNotTakeItsRow() throws SQLException {
+    String write = begin();
+    one.run(DELETE);
+    part(write, 0).run(DRAWN);
+    one.refuses(SqlState.UNIQUE_VIOLATION, "COMMIT");
+  }
+
+  @Test
+  void aGeneratedKeyMayFollowADeleteAndALaterStatementMayChangeItsRow() throws SQLException {
+    String write = begin();
+    part(write, 2).run(DRAWN);
+    part(write, 0).run(GIVEN);
+    part(write, 1).run(DELETE);
+    one.run("UPSERT INTO #s VALUES (1, 'later'); COMMIT");
+    assertThat(one.run("SELECT * FROM #s ORDER BY 1")).isEqualTo("1,later;2,two");
+  }
+
+  @Test
+  void aStatementThatDrawsANumberTwiceIsRefused() throws SQLException {
+    one.run("CREATE TABLE #s (id BIGSERIAL PRIMARY KEY, n BIGINT) WITH (shards = 2)");
+    String fill =
+        "UPSERT INTO #s (n) SELECT CASE WHEN i = 40000 THEN setval('#s_id_seq', %d) END FROM generate_series(1, 60000) i";
+    one.refuses(SqlState.UNIQUE_VIOLATION, fill.formatted(5));
+    one.run("SELECT setval('#s_id_seq', 1000000)");
+    one.run(fill.formatted(5));
+    assertThat(one.run("SELECT count(*) FROM #s")).isEqualTo("60000");
+  }
+}
