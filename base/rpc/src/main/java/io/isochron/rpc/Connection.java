@@ -67,6 +67,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   /** Called once, when the connection is over. */
   abstract void ended(String reason);
 
+  final boolean isWithinFrame() {
+    return arriving != null || filled > 0;
+  }
+
   final boolean isTrusted() {
     return trusted;
   }

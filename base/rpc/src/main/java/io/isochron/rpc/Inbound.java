@@ -1,5 +1,6 @@
 package io.isochron.rpc;
 
+import io.isochron.core.bytes.Format;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.bytes.ByteSource;
@@ -27,7 +28,7 @@ final class Inbound extends Connection {
   private static final int HANDSHAKE_SECONDS = 10;
   private static final int MOST_UNANSWERED = 4 * Link.MOST_CALLS;
   private static final long HEARTBEAT_NANOS = Link.TICK.toNanos() / 2;
-  static final Codec<Failure> FAILURE = Codec.versioned(Failure.class).acrossClusters();
+  static final Codec<Failure> FAILURE = Codec.versioned(Failure.class).acrossClusters(Format.OLDEST_WRITTEN);
 
   private final Endpoint endpoint;
   private final LookupLoops lookupLoops;

@@ -245,6 +245,10 @@ final class Link {
   private void expire() {
     timer = null;
     long now = System.nanoTime();
+    if (endpoint.awaitsArrivingReplies && connection != null && connection.isWithinFrame()) {
+      expireBy(now + TICK.toNanos()); // If its bytes stop, the ticks end the connection.
+      return;
+    }
     long soonest = Long.MAX_VALUE;
     List<Call<?>> late = new ArrayList<>();
     for (Call<?> call : calls.values()) {

@@ -1,5 +1,6 @@
 package io.isochron.rpc;
 
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Cores;
@@ -164,6 +165,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     endpoint.callsAnotherCluster = true;
   }
 
+  /** For a link of any speed: no call is late while a reply, its own or an earlier one, is arriving. */
+  public void awaitArrivingReplies() {
+    endpoint.awaitsArrivingReplies = true;
+  }
+
   /** The loops that move rows. {@link Transport#server} puts other sockets on them. */
   public EventLoopGroup bulkLoops() {
     return bulkLoops;
@@ -181,7 +187,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       return link(address, method.lane())
           .call(
               era,
-              endpoint.callsAnotherCluster ? method.acrossClusters() : method,
+              endpoint.callsAnotherCluster ? method.acrossClusters(Format.OLDEST_WRITTEN) : method,
               request,
               timeout);
     } catch (IsochronException e) {

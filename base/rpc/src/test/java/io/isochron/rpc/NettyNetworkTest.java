@@ -1,5 +1,6 @@
 package io.isochron.rpc;
 
+import java.util.concurrent.FutureTask;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -324,5 +325,29 @@ class NettyNetworkTest {
       socket.getOutputStream().write(bytes);
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
+  }
+
+  @Test
+  void aReplyThatIsArrivingOverASlowLinkIsNotLate() throws Exception {
+    client.awaitArrivingReplies();
+    Duration limit = Duration.ofSeconds(3);
+    byte[] rows = new byte[50_000];
+    new Random(1).nextBytes(rows);
+    try (ServerSocket proxy = silentServer()) {
+      var reply = client.call("127.0.0.1:" + proxy.getLocalPort(), ROWS, rows, limit);
+      try (Socket caller = proxy.accept();
+          Socket called = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        Thread.startVirtualThread(new FutureTask<>(() -> caller.getInputStream().transferTo(called.getOutputStream())));
+        byte[] some = new byte[rows.length / 50];
+        while (!reply.isDone()) {
+          if (called.getInputStream().available() > 0) {
+            caller.getOutputStream().write(some, 0, called.getInputStream().read(some));
+          }
+          Thread.sleep(limit.dividedBy(40));
+        }
+      }
+      assertThat(reply.join()).isEqualTo(rows);
+    }
+    assertThat(failure(client.call(address, NEVER, "", Duration.ofMillis(100)))).hasMessageContaining("no reply in time");
   }
 }

@@ -21,7 +21,7 @@ public interface Codec<T> {
   }
 
   /** This versioned codec, for two clusters of which neither may take on the other's version. */
-  default Codec<T> acrossClusters() {
+  default Codec<T> acrossClusters(int format) {
     return this;
   }
 

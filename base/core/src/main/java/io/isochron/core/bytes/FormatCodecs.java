@@ -30,16 +30,14 @@ final class FormatCodecs {
     }
 
     @Override
-    public Codec<T> acrossClusters() {
-      return new AcrossClusters<>(codec);
+    public Codec<T> acrossClusters(int format) { return new AcrossClusters<>(codec, format);
     }
   }
 
-  private record AcrossClusters<T>(Codec<T> codec) implements Codec<T> {
+  private record AcrossClusters<T>(Codec<T> codec, int format) implements Codec<T> {
     @Override
     public void write(T value, ByteSink out) {
-      out.writeByte(Format.OLDEST_WRITTEN);
-      writeIn(Format.OLDEST_WRITTEN, codec, value, out);
+      out.writeByte(format); writeIn(format, codec, value, out);
     }
 
     @Override
