@@ -27,6 +27,10 @@
       <artifactId>pcollections</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.airlift</groupId>
+      <artifactId>aircompressor-v3</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.isochron</groupId>
       <artifactId>isochron-testkit</artifactId>
       <scope>test</scope>

@@ -29,7 +29,7 @@ final class Endpoint {
 
   volatile long era = NO_ERA;
   volatile boolean callsAnotherCluster;
-volatile boolean awaitsArrivingReplies;
+  volatile boolean awaitsArrivingReplies;
 
   Endpoint(Credentials credentials, Consumer<Throwable> halt) {
     this.credentials = credentials;

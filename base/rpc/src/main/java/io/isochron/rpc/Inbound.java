@@ -1,10 +1,10 @@
 package io.isochron.rpc;
 
-import io.isochron.core.bytes.Format;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.Failure;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -28,7 +28,8 @@ final class Inbound extends Connection {
   private static final int HANDSHAKE_SECONDS = 10;
   private static final int MOST_UNANSWERED = 4 * Link.MOST_CALLS;
   private static final long HEARTBEAT_NANOS = Link.TICK.toNanos() / 2;
-  static final Codec<Failure> FAILURE = Codec.versioned(Failure.class).acrossClusters(Format.OLDEST_WRITTEN);
+  static final Codec<Failure> FAILURE =
+      Codec.versioned(Failure.class).acrossClusters(Format.OLDEST_WRITTEN);
 
   private final Endpoint endpoint;
   private final LookupLoops lookupLoops;

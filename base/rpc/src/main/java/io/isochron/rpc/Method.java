@@ -11,8 +11,11 @@ public record Method<Q, R>(String name, int version, Lane lane, Codec<Q> request
     return new Method<>(name, 1, lane, Codec.versioned(request), Codec.versioned(reply));
   }
 
-  /** For another cluster, whose version is known to be at least this. The first such call counts. */
+  /**
+   * For another cluster, whose version is known to be at least this. The first such call counts.
+   */
   public Method<Q, R> acrossClusters(int format) {
-    return new Method<>(name, version, lane, request.acrossClusters(format), reply.acrossClusters(format));
+    return new Method<>(
+        name, version, lane, request.acrossClusters(format), reply.acrossClusters(format));
   }
 }

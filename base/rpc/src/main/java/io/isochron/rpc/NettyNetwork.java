@@ -165,7 +165,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
     endpoint.callsAnotherCluster = true;
   }
 
-  /** For a link of any speed: no call is late while a reply, its own or an earlier one, is arriving. */
+  /**
+   * For a link of any speed: no call is late while a reply, its own or an earlier one, is arriving.
+   */
   public void awaitArrivingReplies() {
     endpoint.awaitsArrivingReplies = true;
   }

@@ -1,6 +1,5 @@
 package io.isochron.rpc;
 
-import java.util.concurrent.FutureTask;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -337,7 +337,8 @@ class NettyNetworkTest {
       var reply = client.call("127.0.0.1:" + proxy.getLocalPort(), ROWS, rows, limit);
       try (Socket caller = proxy.accept();
           Socket called = new Socket(InetAddress.getLoopbackAddress(), port)) {
-        Thread.startVirtualThread(new FutureTask<>(() -> caller.getInputStream().transferTo(called.getOutputStream())));
+        Thread.startVirtualThread(
+            new FutureTask<>(() -> caller.getInputStream().transferTo(called.getOutputStream())));
         byte[] some = new byte[rows.length / 50];
         while (!reply.isDone()) {
           if (called.getInputStream().available() > 0) {
@@ -348,6 +349,7 @@ class NettyNetworkTest {
       }
       assertThat(reply.join()).isEqualTo(rows);
     }
-    assertThat(failure(client.call(address, NEVER, "", Duration.ofMillis(100)))).hasMessageContaining("no reply in time");
+    assertThat(failure(client.call(address, NEVER, "", Duration.ofMillis(100))))
+        .hasMessageContaining("no reply in time");
   }
 }

@@ -4,6 +4,7 @@ import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.stream.Commit;
 import io.isochron.catalog.stream.StreamRecord;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.error.Failure;
 import java.util.List;
 import java.util.UUID;
@@ -45,6 +46,14 @@ public sealed interface SiteCommand {
 
   /** Rolls a primary's open writes back and refuses all later ones, in favour of one standby. */
   record Fence(UUID successor) implements SiteCommand {}
+
+  /** Keeps the cluster's role, and voids every change of role that is still on its way. */
+  @Since(4)
+  record RenewRole() implements SiteCommand {}
+
+  /** Lets a fenced cluster take writes again. Its successor must no longer be able to take over. */
+  @Since(4)
+  record Unfence() implements SiteCommand {}
 
   /** Makes a fenced cluster a standby, if the promoted one had everything that it has. */
   record Demote(Site.Promotion promotion, byte[] link) implements SiteCommand {}

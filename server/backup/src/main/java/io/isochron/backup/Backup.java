@@ -107,8 +107,12 @@ public final class Backup {
   /** Tells {@code listener} how it is going. */
   public static Contents take(ConfigFile cluster, BackupLocation place, Consumer<String> listener) {
     try (Operator operator = new Operator(cluster, listener)) {
-      return take(operator, place, _ -> {});
+      return take(operator, place);
     }
+  }
+
+  public static Contents take(Operator operator, BackupLocation place) {
+    return take(operator, place, _ -> {});
   }
 
   private static Contents take(
@@ -118,12 +122,12 @@ public final class Backup {
       CatalogState state = latest(calls);
       Pin pin;
       try {
-        pin = new Pin(operator, state);
+        pin = Pin.first(operator, state);
       } catch (IsochronException e) {
         if (tries == TRIES_TO_PIN) {
           throw e;
         }
-        continue; // A truncation, a purge or an election came between.
+        continue; // A truncation, a purge, an election or another backup came between.
       }
       try (pin) {
         place.claim();
@@ -174,10 +178,11 @@ public final class Backup {
         || !now.recoveries().equals(state.recoveries())
         || now.lastDelta() < state.lastDelta()
         || !backup.lastDelta().equals(start.lastDelta())) {
-      throw cannotResume("this cluster's history is no longer the one that it began with");
+      throw cannotResume(
+          SqlState.HISTORY_GONE, "this cluster's history is no longer the one that it began with");
     }
     copied(state).forEach(backup::requireRetained);
-    try (var _ = new Pin(operator, state)) {
+    try (var _ = Pin.again(operator, state)) {
       onBegun.accept(state);
       return backup.run();
     }
@@ -210,7 +215,7 @@ public final class Backup {
 
   private static void requireSameCluster(CatalogState state, CatalogState now) {
     if (!now.clusterId().equals(state.clusterId())) {
-      throw cannotResume("it is of another cluster");
+      throw cannotResume(SqlState.BAD_CONFIGURATION, "it is of another cluster");
     }
   }
 
@@ -223,10 +228,6 @@ public final class Backup {
     }
   }
 
-  private static IsochronException cannotResume(String reason) {
-    return cannotResume(SqlState.BAD_CONFIGURATION, reason);
-  }
-
   private static IsochronException cannotResume(SqlState kind, String reason) {
     return kind.error(
         "the backup cannot resume, since %s; take a new one, in an empty place".formatted(reason));
@@ -234,6 +235,10 @@ public final class Backup {
 
   private List<DeltaRecord> lastDelta() {
     return state.lastDelta() == 0 ? List.of() : gatherDeltas(deltaCount() - 1, 1);
+  }
+
+  public static CatalogState latestState(Operator operator) {
+    return latest(new RetryingCalls(operator));
   }
 
   static CatalogState latest(RetryingCalls calls) {

@@ -139,6 +139,10 @@ final class Chain {
     if (failure.state() != SqlState.DAMAGED) {
       throw failure;
     }
+    passOver(file);
+  }
+
+  void passOver(IncrementFile file) {
     increments.remove(file);
   }
 }

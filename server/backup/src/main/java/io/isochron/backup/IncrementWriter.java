@@ -4,6 +4,7 @@ import io.isochron.backup.IncrementFile.Offset;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.stream.StreamRecord;
 import io.isochron.core.bytes.Format;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import java.util.ArrayList;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -32,6 +35,7 @@ final class IncrementWriter implements Consumer<StreamRecord> {
   private final Scheduler scheduler;
   private final Chain.Tip from;
   private final String run;
+  private final Set<IncrementFile> earlier;
   private final List<CompletableFuture<Contents.Blob>> files = new ArrayList<>();
   private List<StreamRecord> unsaved = new ArrayList<>();
   private long unsavedBytes;
@@ -41,6 +45,7 @@ final class IncrementWriter implements Consumer<StreamRecord> {
     this.scheduler = scheduler;
     this.from = from;
     run = Backup.randomSuffix(scheduler);
+    earlier = Set.copyOf(Chain.incrementsIn(place));
   }
 
   @Override
@@ -83,8 +88,10 @@ final class IncrementWriter implements Consumer<StreamRecord> {
                 now.head(), was.counters(), was.floors(), was.consumers(), was.doubts()));
   }
 
+  /** Reads the files back, and then makes an increment of them. */
   IncrementFile finish(StreamPosition to) {
     List<Contents.Blob> saved = files.stream().map(Futures::join).toList();
+    saved.parallelStream().forEach(place::changes);
     return IncrementFile.write(
         place,
         from.offset(),
@@ -92,18 +99,48 @@ final class IncrementWriter implements Consumer<StreamRecord> {
         run);
   }
 
+  /** Deletes whatever this run has written. */
+  void abandon() {
+    files.forEach(file -> file.handle((_, _) -> Done.DONE).join());
+    place.names(IncrementFile.PREFIX).stream()
+        .filter(it -> it.contains(run))
+        .forEach(place::delete);
+    deleteUnfinished(name -> name.group("run").equals(run));
+  }
+
+  /**
+   * Whether another run has meanwhile gone on from further on. It may then have taken this one for
+   * dead. Each writes its increment before it looks, so one sees the other's.
+   */
+  boolean isOvertaken() {
+    return Chain.incrementsIn(place).stream()
+        .anyMatch(it -> it.from().compareTo(from.offset()) > 0 && !earlier.contains(it));
+  }
+
   /**
    * Deletes the files of the runs that began before this one's start and never finished. One that
    * began at the same place may still be at work, and is left to the next.
    */
   void deleteLeftovers() {
+    deleteUnfinished(name -> Offset.of(name, 1).compareTo(from.offset()) < 0);
+  }
+
+  /** Makes room at the cost of any run that is still at work. Returns whether it made any. */
+  boolean deleteAllUnfinished() {
+    return deleteUnfinished(_ -> true);
+  }
+
+  private boolean deleteUnfinished(Predicate<Matcher> isMeant) {
     List<String> names = place.names(PREFIX);
     Set<String> finished =
         Chain.incrementsIn(place).stream().map(IncrementFile::run).collect(Collectors.toSet());
-    names.stream()
-        .map(NAME::matcher)
-        .filter(name -> name.matches() && !finished.contains(name.group("run")))
-        .filter(name -> Offset.of(name, 1).compareTo(from.offset()) < 0)
-        .forEach(name -> place.delete(name.group()));
+    List<Matcher> unused =
+        names.stream()
+            .map(NAME::matcher)
+            .filter(name -> name.matches() && !finished.contains(name.group("run")))
+            .filter(isMeant)
+            .toList();
+    unused.forEach(name -> place.delete(name.group()));
+    return !unused.isEmpty();
   }
 }

@@ -13,6 +13,7 @@ import io.isochron.client.OperatorMethods;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -40,6 +41,9 @@ public final class IncrementalBackup {
   private final boolean verifiesAll;
   private final Consumer<String> listener;
 
+  /** Increments of its own whose files another run may be deleting. */
+  private final List<IncrementFile> doubted = new ArrayList<>();
+
   /** Without {@code verifiesAll} it reads only the last increment again, and what it writes. */
   public IncrementalBackup(
       Operator operator, BackupLocation root, boolean verifiesAll, Consumer<String> listener) {
@@ -60,6 +64,7 @@ public final class IncrementalBackup {
     List<IncrementFile> way;
     try {
       chain = new Chain(newest);
+      doubted.forEach(chain::passOver);
       requireSameCluster(chain);
       way = wholeWay(chain);
     } catch (IsochronException e) {
@@ -160,14 +165,27 @@ public final class IncrementalBackup {
     }
     holdHistory(chain.base().state(), from.delta());
     IncrementWriter writer = new IncrementWriter(chain.place(), operator.scheduler(), tip);
-    StreamPosition to = DeltaReader.of(operator).readToLatest(from, writer.andThen(this::tell));
-    if (!writer.hasNews(to)) {
-      changeConsumer(chain.base().state(), new ConsumerChange.Advance(to.delta()));
-      return new Result("nothing new", to.delta());
+    StreamPosition to;
+    IncrementFile file;
+    Increment readBack;
+    try {
+      to = DeltaReader.of(operator).readToLatest(from, writer.andThen(this::tell));
+      if (!writer.hasNews(to)) {
+        changeConsumer(chain.base().state(), new ConsumerChange.Advance(to.delta()));
+        return new Result("nothing new", to.delta());
+      }
+      file = writer.finish(to);
+      readBack = chain.open(file);
+    } catch (IsochronException e) {
+      if (clearAfter(writer, e)) {
+        return run();
+      }
+      throw e;
     }
-    IncrementFile file = writer.finish(to);
-    Increment readBack = chain.open(file);
-    var _ = readBack.batches(chain.place());
+    if (writer.isOvertaken() && !readBack.files().isEmpty()) {
+      doubted.add(file);
+      return run();
+    }
     changeConsumer(chain.base().state(), new ConsumerChange.Advance(to.delta()));
     try {
       writer.deleteLeftovers();
@@ -179,6 +197,18 @@ public final class IncrementalBackup {
         file.blob().bytes() + readBack.files().stream().mapToLong(Contents.Blob::bytes).sum();
     return new Result(
         "what followed delta %d, in %,d bytes".formatted(from.delta(), bytes), to.delta());
+  }
+
+  /** Deletes a failed try's files, and returns whether another may do better. */
+  private static boolean clearAfter(IncrementWriter writer, IsochronException failure) {
+    try {
+      writer.abandon();
+      return writer.isOvertaken()
+          || failure.state() == SqlState.DISK_FULL && writer.deleteAllUnfinished();
+    } catch (IsochronException e) {
+      LOG.warn("This run's files are left to a later one: {}", e.getMessage());
+      return false;
+    }
   }
 
   private void tell(StreamRecord record) {

@@ -34,10 +34,22 @@ final class Pin implements AutoCloseable {
   private final CompletableFuture<Done> closing = new CompletableFuture<>();
   private final CompletableFuture<Done> keeping;
 
-  Pin(Operator operator, CatalogState state) {
+  /**
+   * For a new backup. Of two that begin with one state, the second is refused and must read the
+   * state again, since a chain's consumer is named after it.
+   */
+  static Pin first(Operator operator, CatalogState state) {
+    return new Pin(operator, state, String.valueOf(state.index()));
+  }
+
+  static Pin again(Operator operator, CatalogState state) {
+    return new Pin(operator, state, UUID.randomUUID().toString());
+  }
+
+  private Pin(Operator operator, CatalogState state, String ending) {
     this.operator = operator;
     this.state = state;
-    String first = create();
+    String first = create(ending);
     keeping = operator.scheduler().spawn(Futures.asSupplier(() -> keep(first)));
   }
 
@@ -45,8 +57,8 @@ final class Pin implements AutoCloseable {
     return tag.user().equals(OWNER);
   }
 
-  private String create() {
-    String name = "backup-" + UUID.randomUUID();
+  private String create(String ending) {
+    String name = "backup-" + ending;
     List<Integer> tables = Backup.copied(state).stream().map(Table::id).toList();
     operator.ask(
         OperatorMethods.SUBMIT, new Command.CreateTag(name, state.lastDelta(), tables, OWNER));
@@ -57,7 +69,7 @@ final class Pin implements AutoCloseable {
     String tag = first;
     while (!operator.scheduler().awaitDone(closing, LIFE.dividedBy(6))) {
       try {
-        String next = create();
+        String next = create(UUID.randomUUID().toString());
         drop(tag);
         tag = next;
       } catch (IsochronException e) {

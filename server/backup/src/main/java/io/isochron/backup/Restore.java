@@ -10,7 +10,6 @@ import io.isochron.catalog.machine.RestoredState;
 import io.isochron.catalog.raft.CatalogAdmin;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
-import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Node;
@@ -70,11 +69,13 @@ public final class Restore {
     if (highestKnown <= restored.lastDelta() && restored.consumers().isEmpty()) {
       return restored.nextDelta();
     }
-    return DeltaGaps.nextNumber(
-        Math.max(highestKnown, restored.nextDelta()),
-        restored.stampedAt(),
-        Instant.now(),
-        new SecureRandom());
+    return restored
+        .gaps()
+        .nextNumber(
+            Math.max(highestKnown, restored.nextDelta()),
+            restored.stampedAt(),
+            Instant.now(),
+            new SecureRandom());
   }
 
   /** The same, with another last change to that state than the skipping of delta numbers. */

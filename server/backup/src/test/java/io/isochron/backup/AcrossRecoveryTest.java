@@ -22,6 +22,8 @@ import io.isochron.client.OperatorMethods;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
 import io.isochron.core.bytes.Codec;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.rpc.Address;
 import io.isochron.rpc.NettyNetwork;
 import java.nio.file.Files;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,10 +88,13 @@ class AcrossRecoveryTest {
       Node member = Node.of(MEMBER, Node.CATALOG, address, MEMBER);
       History lost = new History(member, false, "lost");
       History next = new History(member, true, "next");
-      byte[] before = Codec.versioned(CatalogState.class).encode(lost.state);
+      AtomicReference<byte[]> served =
+          new AtomicReference<>(Codec.versioned(CatalogState.class).encode(lost.state));
 
       // The recovery comes just after the backup has taken its state.
-      network.serve(BackupMethods.STATE, _ -> completedFuture(new Piece(0, before.length, before)));
+      network.serve(
+          BackupMethods.STATE,
+          _ -> completedFuture(new Piece(0, served.get().length, served.get())));
       network.enter(next.state.lineage().era());
       network.serve(
           OperatorMethods.MEMBERS,
@@ -105,6 +111,15 @@ class AcrossRecoveryTest {
       assertThatThrownBy(() -> Backup.take(file, place))
           .hasMessageContaining("the catalog was recovered during the backup");
       assertThat(place.isSealed()).isFalse();
+
+      // This is the refusal upon which an incremental backup begins a new chain.
+      BackupLocation begun = BackupLocation.of(folder.resolve("begun").toString(), Map.of());
+      begun.claim();
+      assertThat(begun.tryToBegin(new Receipts.Start(lost.state, lost.deltas), "")).isTrue();
+      served.set(Codec.versioned(CatalogState.class).encode(next.state));
+      assertThatThrownBy(() -> Backup.resume(file, begun))
+          .isInstanceOfSatisfying(
+              IsochronException.class, e -> assertThat(e.state()).isEqualTo(SqlState.HISTORY_GONE));
     }
   }
 }

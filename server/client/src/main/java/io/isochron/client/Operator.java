@@ -56,7 +56,7 @@ public final class Operator implements AutoCloseable {
     network =
         new NettyNetwork(
             file.secrets().credentials("operator", file.read().tls()), 1, 1, Operator::halt);
-network.awaitArrivingReplies();
+    network.awaitArrivingReplies();
   }
 
   /** Returns this, for a command that speaks to two clusters, whose versions may differ. */

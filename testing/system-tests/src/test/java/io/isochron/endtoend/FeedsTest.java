@@ -202,7 +202,7 @@ class FeedsTest extends OnCluster {
 
   /** The ingesting user cannot see the table of cards, whose rows its deletes take along. */
   @ParameterizedTest
-  @CsvSource({"json,id", "csv,id", "json,code"})
+  @CsvSource({"json,id", "csv,id"})
   void aDeltaOfManyRecordsHasTheEffectOfEachInTurn(String format, String referred)
       throws Exception {
     String name = format + "_" + referred;

@@ -35,7 +35,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -223,8 +226,9 @@ class IncrementalBackupTest extends OnCluster {
         ClusterConfig.local(
             sparePort(),
             Map.of("catalog", 1, "gateway", 1, "row", 1, "column", 0, "memory", 0, "analytic", 1));
-    LocalCluster.create(folder.resolve("copy"), config)
-        .restore(RestorePoint.in(place, wanted).restore(config)::form);
+    LocalCluster interrupted = LocalCluster.create(folder.resolve("copy"), config);
+    interrupted.restore(RestorePoint.in(place, wanted).restore(config)::form);
+    interrupted.up();
     BackupLocation again = place(folder.resolve("again"));
     restore(
         folder,
@@ -272,18 +276,10 @@ class IncrementalBackupTest extends OnCluster {
       throws Exception {
     fill("large", 0);
     long before = backUp(place(folder));
-    byte[] noise = new byte[3000];
-    Random random = new Random(1);
-    StringBuilder csv = new StringBuilder();
-    for (int id = 0; id < 4000; id++) {
-      random.nextBytes(noise);
-      csv.append(id).append(',').append(Base64.getEncoder().encodeToString(noise)).append('\n');
-    }
-    first.copyIn("large", csv.toString());
+    String csv = noise();
+    first.copyIn("large", csv);
     long loaded = first.commit();
-
-    assertThatThrownBy(() -> backUp(failingAt(folder, "increment")))
-        .hasMessageContaining("is away");
+    dieBeforeTheIncrement(folder);
     List<Path> leftovers = files(folder, "changes");
     assertThat(leftovers).isNotEmpty();
     assertThat(RestorePoint.latestIn(place(folder)).delta()).isEqualTo(before);
@@ -544,5 +540,180 @@ class IncrementalBackupTest extends OnCluster {
     assertThat(Backup.resume(source, place(folder)).state().lastDelta()).isEqualTo(delta);
     long last = backUp(place(folder));
     assertThat(RestorePoint.latestIn(place(folder)).delta()).isEqualTo(last);
+  }
+
+  /** More rows than one file of changes takes. */
+  private static String noise() {
+    byte[] noise = new byte[3000];
+    Random random = new Random(1);
+    StringBuilder csv = new StringBuilder();
+    for (int id = 0; id < 4000; id++) {
+      random.nextBytes(noise);
+      csv.append(id).append(',').append(Base64.getEncoder().encodeToString(noise)).append('\n');
+    }
+    return csv.toString();
+  }
+
+  private void dieBeforeTheIncrement(Path folder) {
+    BackupLocation fatal =
+        watched(
+            folder,
+            (name, _) -> {
+              if (name.startsWith("increment")) {
+                throw new IllegalStateException("killed");
+              }
+            });
+    assertThatThrownBy(() -> backUp(fatal)).hasMessage("killed");
+  }
+
+  @Test
+  void theFilesOfFailedRunsLeaveRoomForTheNext(@TempDir Path folder) throws Exception {
+    fill("bulky", 0);
+    backUp(place(folder));
+    first.copyIn("bulky", noise());
+    long loaded = first.commit();
+    assertThatThrownBy(() -> backUp(failingAt(folder, "increment")))
+        .hasMessageContaining("is away");
+    assertThat(files(folder, "changes")).isEmpty();
+
+    dieBeforeTheIncrement(folder);
+    Path left = files(folder, "changes").getFirst();
+    BackupLocation small =
+        watched(
+            folder,
+            (_, _) -> {
+              if (Files.exists(left)) {
+                throw SqlState.DISK_FULL.error("no room");
+              }
+            });
+    assertThat(backUp(small)).isEqualTo(loaded);
+  }
+
+  @Test
+  void aRunThatTwoOthersOvertakeSucceedsToo(@TempDir Path folder) throws Exception {
+    fill("slow", 0);
+    backUp(place(folder));
+    first.copyIn("slow", noise());
+    AtomicLong last = new AtomicLong();
+    BackupLocation slow =
+        watched(
+            folder,
+            (name, _) -> {
+              if (name.startsWith("increment") && last.get() == 0) {
+                backUp(place(folder));
+                assertThatCode(() -> last.set(fill("slow", 1))).doesNotThrowAnyException();
+                backUp(place(folder));
+              }
+            });
+    assertThat(backUp(slow)).isEqualTo(last.get());
+    assertThat(RestorePoint.latestIn(place(folder)).delta()).isEqualTo(last.get());
+  }
+
+  @Test
+  void eachOfSomeChainsThatBeginAtOnceHasItsOwnConsumer(@TempDir Path folder) throws Exception {
+    IntStream.range(0, 4)
+        .mapToObj(
+            nth ->
+                CompletableFuture.runAsync(
+                    () -> backUp(place(folder.resolve("place-" + nth))),
+                    Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+    assertThat(first.rows("SELECT name FROM sys.consumers")).hasSize(4);
+  }
+
+  @Test
+  void retentionLeavesAChainTheFirstRowsOfANewTable(@TempDir Path folder) throws Exception {
+    BackupLocation place = place(folder.resolve("place"));
+    backUp(place);
+    long made =
+        first.commit(
+            "BEGIN",
+            "CREATE TABLE young (id INTEGER PRIMARY KEY) WITH (shards = 1)",
+            "INSERT INTO young SELECT generate_series(1, 30000)",
+            "COMMIT");
+    first.run("ALTER TABLE young TRUNCATE HISTORY BEFORE DELTA " + made);
+    awaitEveryRelease(folder);
+    assertThat(backUp(place)).isEqualTo(made);
+    assertThat(told).noneMatch(line -> line.contains("starting again"));
+  }
+
+  @Test
+  void aNewLabelOfAMuchUsedEnumIsSmallEnoughToReplay(@TempDir Path folder) throws Exception {
+    String labels =
+        first
+            .rows(
+                "SELECT string_agg(quote_literal(md5(g::text)), ',') FROM generate_series(1, 3000) g")
+            .getFirst();
+    first.run("CREATE TYPE vast AS ENUM (" + labels + ")");
+    for (int table = 0; table < 32; table++) {
+      first.run("CREATE TABLE vast_%d (a vast, b vast) WITH (shards = 1)".formatted(table));
+    }
+    backUp(place(folder));
+    long last = first.commit("ALTER TYPE vast ADD VALUE 'more'");
+    assertThat(backUp(place(folder))).isEqualTo(last);
+    for (int table = 0; table < 32; table++) {
+      first.run("DROP TABLE vast_%d PURGE".formatted(table));
+    }
+    assertThat(bytes(folder, "increment") + bytes(folder, "changes")).isBetween(1L, 1L << 20);
+  }
+
+  @Test
+  void aRestoredSequenceIsPastItsRowsWhateverBecameOfItLater(@TempDir Path folder)
+      throws Exception {
+    List<String> tables = List.of("dropped", "restarted", "rewound");
+    for (String table : tables) {
+      first.run("CREATE TABLE %s (no SMALLSERIAL, x INTEGER) WITH (shards = 1)".formatted(table));
+    }
+    backUp(place(folder.resolve("place")));
+    long wanted = 0;
+    for (String table : tables) {
+      wanted = first.commit("INSERT INTO %s (x) SELECT generate_series(1, 9000)".formatted(table));
+    }
+    first.run(
+        "DROP TABLE dropped",
+        "TRUNCATE restarted RESTART IDENTITY",
+        "SELECT setval('rewound_no_seq', 1)");
+    backUp(place(folder.resolve("place")));
+    restore(
+        folder,
+        "copy",
+        "--from place --delta " + wanted,
+        wanted,
+        (_, copy) -> {
+          for (String table : tables) {
+            assertThat(copy.number("INSERT INTO %s (x) VALUES (0) RETURNING no".formatted(table)))
+                .as(table)
+                .isGreaterThan(9000);
+          }
+        });
+  }
+
+  @Test
+  void aTableThatReplacedAnotherAndWasPurgedUnreadIsNotTakenForEmpty() throws Exception {
+    fill("rates", 0);
+    try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
+      StreamPosition from = operator.ask(OperatorMethods.SITE, Done.DONE).head();
+      long replaced =
+          first.commit(
+              "BEGIN",
+              "DROP TABLE rates",
+              "CREATE TABLE rates (id INTEGER PRIMARY KEY)",
+              "INSERT INTO rates VALUES (1)",
+              "COMMIT");
+      int id =
+          (int) first.number("SELECT max(table_id) FROM sys.tables WHERE table_name = 'rates'");
+      first.run("DROP TABLE rates PURGE");
+      List<Integer> purged = new ArrayList<>();
+      DeltaReader.of(operator)
+          .readToLatest(
+              from,
+              record -> {
+                if (record instanceof StreamRecord.Begin begin && begin.to().delta() == replaced) {
+                  purged.addAll(begin.purged());
+                }
+              });
+      assertThat(purged).contains(id);
+    }
   }
 }

@@ -1,8 +1,19 @@
 package io.isochron.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.catalog.Command;
+import io.isochron.catalog.SiteCommand;
 import io.isochron.cli.cluster.LocalCluster;
+import io.isochron.client.Operator;
+import io.isochron.client.OperatorMethods;
+import io.isochron.config.ConfigFile;
+import io.isochron.config.FolderLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.UUID;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -15,11 +26,55 @@ class SiteChangesTest extends OnTwoSites {
     return isochron(site, "cluster", "promote", "--yes");
   }
 
+  /** As a promotion does before it is cut off. */
+  private void fenceFor(UUID successor) {
+    try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
+      operator.ask(OperatorMethods.SUBMIT, new Command.OfSite(new SiteCommand.Fence(successor)));
+    }
+  }
+
   @Test
-  @Order(9)
-  void aStalePrimaryCannotMakeItsSuccessorFollowIt() throws Exception {
-    first.run("CREATE TABLE IF NOT EXISTS t (id INTEGER PRIMARY KEY) WITH (shards = 1)");
+  @Order(1)
+  void anUnfinishedStandbyNeverBecomesAnEmptyPrimaryAndLeavesNoSnapshot() throws Exception {
+    first.run("CREATE TABLE t (id INTEGER PRIMARY KEY) WITH (shards = 1)");
+    try (var _ = FolderLock.tryOn(standby.folder().resolve("promotion-lock")).orElseThrow()) {
+      follow(cluster, standby).failed();
+    }
+    assertThatThrownBy(standby::up).hasMessageContaining("did not finish");
     follow(cluster, standby).succeeded();
+    Path left = Files.createDirectory(standby.folder().resolve("standby-snapshot"));
+    follow(cluster, standby).succeeded();
+    assertThat(left).doesNotExist();
+  }
+
+  @Test
+  @Order(2)
+  void aPromotionThatFailsLeavesThePrimaryTakingWrites() throws Exception {
+    follow(cluster, standby).succeeded();
+    UUID id;
+    try (Client copy = connect(standby)) {
+      id = UUID.fromString(copy.rows("SELECT cluster_id FROM sys.replication").getFirst());
+    }
+    standby.config().withRole("gateway").forEach(it -> standby.kill(it.name()));
+    first.run("BEGIN", "INSERT INTO t VALUES (1)");
+    assertThat(promote(standby).failed()).contains("nothing was changed");
+    first.run("COMMIT");
+
+    fenceFor(id);
+    assertThat(promote(standby).failed()).contains("takes writes again");
+    standby.up();
+    try (Client primary = connect(cluster);
+        Client copy = connect(standby)) {
+      primary.run("INSERT INTO t VALUES (2)");
+      awaitLevel(primary, copy);
+      assertThat(copy.rows("SELECT id FROM t ORDER BY id")).containsExactly("1", "2");
+    }
+  }
+
+  @Test
+  @Order(3)
+  void aStalePrimaryCannotMakeItsSuccessorFollowIt() throws Exception {
+
     promote(standby).succeeded();
     follow(standby, cluster).succeeded();
     standby.down();
@@ -30,6 +85,26 @@ class SiteChangesTest extends OnTwoSites {
       assertThat(follow(standby, cluster).failed()).contains("was promoted after");
       successor.run("INSERT INTO t VALUES (-2)");
       assertThat(successor.number("SELECT count(*) FROM t WHERE id < 0")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  @Order(4)
+  void aPrimaryThatReturnsHoldsNoHistoryForItsSuccessor() throws Exception {
+    assertThat(follow(cluster, standby).succeeded()).doesNotContain("starting from");
+    try (Client returned = connect(standby)) {
+      assertThat(returned.rows("SELECT name FROM sys.consumers")).isEmpty();
+    }
+  }
+
+  @Test
+  @Order(5)
+  void aStandbyVouchesForNoTimeAfterItsPrimaryMadeWayForAnother() throws Exception {
+    fenceFor(UUID.randomUUID());
+    String claims = "complete_until >= '%s'".formatted(Instant.now().plusMillis(500));
+    try (Client copy = connect(standby)) {
+      await(copy, "trouble LIKE '%made way%' OR " + claims);
+      assertThat(copy.rows("SELECT " + claims + " FROM sys.replication")).containsExactly("f");
     }
   }
 }

@@ -6,6 +6,7 @@ import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.cli.cluster.LocalCluster;
+import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
@@ -45,6 +46,7 @@ class StandbyTest extends OnTwoSites {
           "site",
           "sessions",
           "clocks",
+          "lastIds",
           "lastFence");
 
   @Test
@@ -261,10 +263,25 @@ class StandbyTest extends OnTwoSites {
     standby.up();
     standby.standbyWatcher().stop();
     fallBehind();
+    Path formerFile;
     try (Client copy = connect(standby)) {
       await(copy, "trouble LIKE '%new snapshot'");
+      String id = copy.rows("SELECT cluster_id FROM sys.replication").getFirst();
+      formerFile = Files.createFile(standby.folder().resolve("cold/" + id + "_t1.parquet"));
+
+      // Without a cold store it cannot take the snapshot, and so keeps what it has.
+      first.run(
+          "ALTER TABLE live.orders ARCHIVE HISTORY BEFORE DELTA "
+              + first.number("SELECT read_delta()"));
+      ClusterConfig config = standby.config();
+      ConfigFile file = ConfigFile.in(standby.folder());
+      file.write(new ClusterConfig(config.tls(), null, config.pace(), config.nodes()));
+      assertThat(follow(cluster, standby).failed()).contains("has cold history");
+      assertThat(copy.rows(ALL)).isNotEmpty();
+      file.write(config);
     }
     assertThat(follow(cluster, standby).succeeded()).contains("starting from");
+    assertThat(formerFile).doesNotExist();
     assertThat(hasAllOfEarly()).isTrue();
     assertThat(data).isSymbolicLink();
   }

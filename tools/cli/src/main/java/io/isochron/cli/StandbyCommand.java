@@ -4,8 +4,10 @@ import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.Formation;
 import io.isochron.backup.Restore;
+import io.isochron.backup.standby.FormerColdFiles;
 import io.isochron.backup.standby.Promotion;
 import io.isochron.backup.standby.Standby;
+import io.isochron.catalog.Command.Upgrade;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.StreamPosition;
@@ -18,6 +20,7 @@ import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
 import io.isochron.config.FolderLock;
 import io.isochron.config.TextFiles;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
@@ -42,6 +45,8 @@ import picocli.CommandLine.Option;
     footer =
         "%nWith --dir it starts a local cluster. With --config it takes the place of `cluster bootstrap`, once every node runs with an empty folder. On a former primary, or on a standby that has fallen too far behind, it makes that one follow again.")
 final class StandbyCommand implements Runnable {
+  private static final String SNAPSHOT = "standby-snapshot";
+  private static final String ARRIVING = SNAPSHOT + ".part";
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
   private static final Duration LONGEST_REST = Duration.ofMinutes(10);
 
@@ -170,6 +175,7 @@ final class StandbyCommand implements Runnable {
         LocalCluster.open(folder).telling(ClusterCommand::tell).up();
       }
       if (outcome == Standby.Outcome.FOLLOWS && standby.awaitCaughtUp(operator, limit)) {
+        tidy();
         return true;
       } else if (outcome == Standby.Outcome.DIVERGED) {
         StreamPosition end = operator.ask(OperatorMethods.SITE, Done.DONE).head();
@@ -204,39 +210,57 @@ final class StandbyCommand implements Runnable {
   private void seed(Standby standby, ConfigFile source, ClusterConfig config, Duration limit) {
     ConfigFile own = cluster.target.file();
     Path folder = cluster.target.folder;
-    if (folder != null && !LocalCluster.existsIn(folder)) {
-      LocalCluster.create(folder, config);
-    }
+    LocalCluster local = folder == null ? null : LocalCluster.reserve(folder, config);
     // The old data go only once a snapshot is whole, and a whole snapshot only for a newer one.
-    Path arriving = own.folder().resolve("standby-snapshot.part");
-    Path snapshot = own.folder().resolve("standby-snapshot");
+    Path arriving = own.folder().resolve(ARRIVING);
+    Path snapshot = own.folder().resolve(SNAPSHOT);
     TextFiles.deleteTree(arriving);
     try {
-      standby.holdHistory();
-      CatalogState taken = Backup.take(source, place(arriving), ClusterCommand::tell).state();
+      CatalogState taken = standby.takeSnapshot(place(arriving));
       try (var _ = lockRole(own)) {
         if (folder != null && isFormed() && report().site().takesWrites()) {
           throw SqlState.CANCELLED.error("this cluster has been promoted meanwhile");
         }
         replace(snapshot, arriving);
-        if (folder != null) {
-          clear(LocalCluster.open(folder), source);
+        if (local != null && local.isFormed()) {
+          try (Operator operator = new Operator(own)) {
+            new FormerColdFiles(own).noteIfOwn(Backup.latestState(operator), local::dataFolder);
+          }
         }
+        // This refuses a snapshot that the cluster cannot take, so it comes before the data go.
         Restore restore =
             new Restore(place(snapshot), config, state -> standby.firstState(state, taken));
+        if (local != null) {
+          clear(local, source);
+        }
+        new FormerColdFiles(own).note(restore.clusterId());
         System.out.println("starting from " + restore.describe());
         cluster.build(restore, config);
-        new Formation(own).end();
       }
-      TextFiles.deleteTree(snapshot);
+      tidy();
     } finally {
       TextFiles.deleteTree(arriving);
     }
     try (Operator operator = new Operator(own, ClusterCommand::tell)) {
+      // It may have had a higher version than its snapshot has.
+      operator.ask(OperatorMethods.SUBMIT, new Upgrade(Format.written()));
       if (!standby.awaitCaughtUp(operator, limit)) {
         throw SqlState.HISTORY_GONE.error(
             "the primary's history was truncated past the snapshot meanwhile; run this again");
       }
+    }
+  }
+
+  /** Deletes what the start from a snapshot has left, whichever run made that start. */
+  private void tidy() {
+    ConfigFile own = cluster.target.file();
+    new Formation(own).end();
+    TextFiles.deleteTree(own.folder().resolve(SNAPSHOT));
+    TextFiles.deleteTree(own.folder().resolve(ARRIVING));
+    try {
+      new FormerColdFiles(own).deleteExcept(report().head().cluster());
+    } catch (IsochronException e) {
+      ClusterCommand.tell("its former cold files stay until this is run again: " + e.getMessage());
     }
   }
 
@@ -285,14 +309,16 @@ final class StandbyCommand implements Runnable {
       } else {
         plan.silence().ifPresent(cause -> ClusterCommand.tell("the primary: " + cause));
         System.out.println(plan.describe());
-        boolean isNews = plan.hasRival() && !Files.exists(reviewed.file());
+        boolean isNews = plan.needsSecondLook() && !Files.exists(reviewed.file());
         String situation = plan.describe().lines().findFirst().orElseThrow();
         reviewed.requireAgreed(situation, agreed);
         // If the primary goes silent now, a rerun must not slip from losing nothing to losing some.
         TextFiles.write(reviewed.file(), situation);
         if (isNews) {
           throw SqlState.CANCELLED.error(
-              "nothing was changed; if that other cluster is gone, run the command again");
+              "nothing was changed; if %s, run the command again"
+                  .formatted(
+                      plan.hasRival() ? "that other cluster is gone" : "that is what you want"));
         }
         System.out.println("promoted at delta " + plan.carryOut());
       }

@@ -30,14 +30,16 @@ final class FormatCodecs {
     }
 
     @Override
-    public Codec<T> acrossClusters(int format) { return new AcrossClusters<>(codec, format);
+    public Codec<T> acrossClusters(int format) {
+      return new AcrossClusters<>(codec, format);
     }
   }
 
   private record AcrossClusters<T>(Codec<T> codec, int format) implements Codec<T> {
     @Override
     public void write(T value, ByteSink out) {
-      out.writeByte(format); writeIn(format, codec, value, out);
+      out.writeByte(format);
+      writeIn(format, codec, value, out);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Sequences;
@@ -10,6 +11,7 @@ import io.isochron.core.schema.DataType;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Gives out the numbers of sequences. Each range is one entry, so no crash can repeat it. */
@@ -56,8 +58,34 @@ final class Counters {
   }
 
   static void set(Draft draft, Command.SetCounter set) {
-    var _ = counterOf(draft, set.sequence(), set.write());
-    put(draft, set.sequence(), set.value(), set.isCalled());
+    Sequence sequence = set.sequence();
+    Sequences.Counter old = counterOf(draft, sequence, set.write());
+    put(draft, sequence, set.value(), set.isCalled());
+    if (draft.entryFormat >= 4 && wentBack(sequence, old, draft.sequences.counterOf(sequence))) {
+      // The event gives this a place in the stream, before which a restore needs the old counter.
+      draft.recorder.add(
+          null,
+          AuditEvent.of(
+              "rewind_sequence", sequence.name(), "from " + old.last() + " to " + set.value()));
+    }
+  }
+
+  private static boolean wentBack(Sequence sequence, Sequences.Counter old, Sequences.Counter now) {
+    return old.last() == now.last()
+        ? old.isCalled() && !now.isCalled()
+        : (now.last() < old.last()) == (sequence.options().increment() > 0);
+  }
+
+  /** The counters that have been dropped or set back, as they were. */
+  static Map<Integer, Sequences.Counter> lostBetween(Sequences before, Sequences after) {
+    Map<Integer, Sequences.Counter> lost = new TreeMap<>();
+    for (Sequence sequence : before.byName().values()) {
+      Sequences.Counter now = after.counters().get(sequence.counter());
+      if (now == null || wentBack(sequence, before.counterOf(sequence), now)) {
+        lost.put(sequence.counter(), before.counterOf(sequence));
+      }
+    }
+    return lost;
   }
 
   private static Sequences.Counter counterOf(Draft draft, Sequence sequence, long write) {

@@ -35,14 +35,28 @@ final class Diffs {
    * @param delta as in {@link Edits}
    */
   static Edits between(CatalogState committed, CatalogState wanted, long delta) {
+    return between(committed, wanted, delta, false);
+  }
+
+  /**
+   * The same, where a floor that has risen may count as a truncation. One that has committed can
+   * leave history stored for a standby.
+   */
+  static Edits between(
+      CatalogState committed, CatalogState wanted, long delta, boolean floorsTruncate) {
     Map<Integer, TableEdit> tables = new TreeMap<>();
     Map<Securable, Grants> grants = changed(committed.access().grants(), wanted.access().grants());
     for (Table table : wanted.tables().values()) {
       Table old = committed.tables().get(table.id());
+      boolean isTruncated = floorsTruncate && old != null && table.floor() > old.floor();
       if (old == null && table.droppedAt() != 0) {
         grants.remove(Securable.table(table.id()));
-      } else if (old == null || isReshaped(old, table) || hasOtherOptions(old, table)) {
-        tables.put(table.id(), edit(old, table, delta));
+      } else if (old == null
+          || isReshaped(old, table)
+          || hasOtherOptions(old, table)
+          || isTruncated) {
+        long cut = isTruncated ? table.floor() : table.history().kept();
+        tables.put(table.id(), edit(old, table, delta, cut));
       }
     }
     for (int id : removed(committed.tables(), wanted.tables())) {
@@ -84,7 +98,7 @@ final class Diffs {
         || old.history().passesTags() != now.history().passesTags();
   }
 
-  private static TableEdit edit(@Nullable Table old, Table table, long delta) {
+  private static TableEdit edit(@Nullable Table old, Table table, long delta, long cut) {
     Table.Columns columns = table.schemas().getLast();
     TableHistory history = table.history();
     return new TableEdit(
@@ -96,7 +110,7 @@ final class Diffs {
         history.hotFor(),
         history.retainFor(),
         history.passesTags(),
-        history.kept() > (old == null ? 0 : old.history().kept()) ? history.kept() : 0);
+        cut > (old == null ? 0 : old.history().kept()) ? cut : 0);
   }
 
   /** The entries that a map has gained, or has other values for. */

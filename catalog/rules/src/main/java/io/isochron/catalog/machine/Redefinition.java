@@ -2,6 +2,9 @@ package io.isochron.catalog.machine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.airlift.compress.v3.MalformedInputException;
+import io.airlift.compress.v3.zstd.ZstdCompressor;
+import io.airlift.compress.v3.zstd.ZstdInputStream;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Edits;
 import io.isochron.catalog.state.Sequence;
@@ -13,16 +16,19 @@ import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.bytes.Format;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.error.SqlState;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one entry did to the definitions. It holds results, so another cluster can take it over
@@ -30,19 +36,29 @@ import java.util.zip.InflaterInputStream;
  *
  * @param created the new tables, with no holders and no rows
  * @param counters those of the sequences that it defined, by id
+ * @param formerCounters what those were that it dropped or set back
+ * @param keptEngines the edited tables whose engines it did not change, also from a predecessor's
  */
 public record Redefinition(
     Edits edits,
     Map<Integer, Table> created,
     Map<Integer, Sequences.Counter> counters,
-    int lastSequenceId) {
+    int lastSequenceId,
+    @Since(4) Map<Integer, Sequences.Counter> formerCounters,
+    @Since(4) List<Integer> keptEngines) {
   private static final Codec<Redefinition> CODEC = Codec.of(Redefinition.class);
+  private static final byte ZLIB_HEADER = 0x78;
 
   /** The difference that one entry made, in its stored form; empty if it defined nothing. */
-  public static byte[] between(CatalogState before, CatalogState after) {
+  public static byte[] between(CatalogState before, Step step) {
+    CatalogState after = step.state();
     long delta = after.lastDelta() == before.lastDelta() ? 0 : after.lastDelta();
-    Edits edits = Diffs.between(before, after, delta);
-    if (edits.equals(Edits.NONE)) {
+    boolean isFormat4 = after.formatVersion() >= 4;
+    boolean isByUser = step.events().stream().anyMatch(it -> it.user() != null);
+    Edits edits = Diffs.between(before, after, delta, isFormat4 && isByUser);
+    Map<Integer, Sequences.Counter> former =
+        isFormat4 ? Counters.lostBetween(before.sequences(), after.sequences()) : Map.of();
+    if (edits.equals(Edits.NONE) && former.isEmpty()) {
       return Bytes.EMPTY;
     }
     Map<Integer, Table> created = new TreeMap<>();
@@ -56,30 +72,60 @@ public record Redefinition(
     for (Sequence sequence : edits.sequences().values()) {
       counters.put(sequence.counter(), after.sequences().counterOf(sequence));
     }
+    List<Integer> keptEngines =
+        edits.tables().keySet().stream()
+            .filter(id -> isFormat4 && keepsEngines(before, after.tables().get(id)))
+            .toList();
     // Not this process's format, since every member must store the same bytes whenever it replays.
     ByteSink out = new ByteSink().inFormat(Math.max(3, after.formatVersion()));
     out.writeByte(out.format());
-    CODEC.write(new Redefinition(edits, created, counters, after.sequences().lastId()), out);
+    CODEC.write(
+        new Redefinition(edits, created, counters, after.sequences().lastId(), former, keptEngines),
+        out);
     return out.toArray();
   }
 
-  /** The stored form as a stream carries it, which fits one entry as the definitions did. */
-  public static byte[] compress(byte[] stored) {
-    return stored.length == 0
-        ? stored
-        : readAll(new DeflaterInputStream(new ByteArrayInputStream(stored)));
+  private static boolean keepsEngines(CatalogState before, @Nullable Table table) {
+    return table != null && table.copies().equals(formerEngines(before, table));
   }
 
-  static Redefinition ofCompressed(byte[] compressed) {
+  /** Those that a table had, or else the one that it was rebuilt from; none if it is new. */
+  static List<String> formerEngines(CatalogState before, Table table) {
+    Table old =
+        before.tables().getOrDefault(table.id(), before.tables().get(table.origin().predecessor()));
+    return old == null ? List.of() : old.copies();
+  }
+
+  /**
+   * The stored form as the stream of a cluster of some version carries it. Every column of an enum
+   * repeats the labels, which may be too many for zlib's window.
+   */
+  public static byte[] compress(byte[] stored, int version) {
+    if (stored.length == 0) {
+      return stored;
+    } else if (version < 4) {
+      return readAll(new DeflaterInputStream(new ByteArrayInputStream(stored)));
+    }
+    ZstdCompressor zstd = ZstdCompressor.create();
+    byte[] out = new byte[zstd.maxCompressedLength(stored.length)];
+    return Arrays.copyOf(out, zstd.compress(stored, 0, stored.length, out, 0, out.length));
+  }
+
+  public static Redefinition ofCompressed(byte[] compressed) {
+    InputStream bytes = new ByteArrayInputStream(compressed);
     ByteSource in =
-        new ByteSource(readAll(new InflaterInputStream(new ByteArrayInputStream(compressed))));
+        new ByteSource(
+            readAll(
+                compressed[0] == ZLIB_HEADER
+                    ? new InflaterInputStream(bytes)
+                    : new ZstdInputStream(bytes)));
     return CODEC.read(in.inFormat(Format.requireKnown(in.readByte(), "a delta's definitions")));
   }
 
   private static byte[] readAll(InputStream stream) {
     try (stream) {
       return stream.readAllBytes();
-    } catch (IOException e) {
+    } catch (IOException | MalformedInputException e) {
       throw SqlState.DAMAGED.error("a delta's definitions are damaged", e);
     }
   }

@@ -143,21 +143,24 @@ final class Replays {
     var tables = draft.tables;
     Map<Integer, Table> placed = new TreeMap<>();
     for (Table table : change.created().values()) {
-      placed.put(table.id(), onOwnEngines(draft, table));
+      placed.put(table.id(), onOwnEngines(draft, change, table));
       draft.put(requireNonNull(placed.get(table.id()))); // So that the next is placed around it.
     }
     draft.tables = tables;
     return placed;
   }
 
-  private static Table onOwnEngines(Draft draft, Table table) {
-    List<String> copies = ownEngines(draft, table);
-    return Tables.place(draft, table.withCopies(copies));
+  private static Table onOwnEngines(Draft draft, Redefinition change, Table table) {
+    return Tables.place(draft, table.withCopies(ownEngines(draft, change, table)));
   }
 
-  private static List<String> ownEngines(Draft draft, Table table) {
+  /** They are chosen from the upstream cluster's only when it chooses its own. */
+  private static List<String> ownEngines(Draft draft, Redefinition change, Table table) {
     return RestoredState.copies(
-        table, draft.nodes.values().stream().filter(node -> !node.leaving()).toList());
+        change.keptEngines().contains(table.id())
+            ? table.withCopies(Redefinition.formerEngines(draft.before, table))
+            : table,
+        draft.nodes.values().stream().filter(node -> !node.leaving()).toList());
   }
 
   /** Takes over a commit's definitions. Its new tables are placed now, unless they have been. */
@@ -175,8 +178,8 @@ final class Replays {
       Table table = draft.tables.get(id);
       Table old = draft.before.tables().getOrDefault(id, created.get(id));
       if (table != null && old != null) {
-        boolean isPlaced = ownEngines(draft, table).equals(old.copies());
-        draft.put(isPlaced ? table.withCopies(old.copies()) : onOwnEngines(draft, table));
+        boolean isPlaced = ownEngines(draft, change, table).equals(old.copies());
+        draft.put(isPlaced ? table.withCopies(old.copies()) : onOwnEngines(draft, change, table));
       } else if (old != null) {
         PendingChanges.letGo(draft, old, _ -> Long.MAX_VALUE);
       }

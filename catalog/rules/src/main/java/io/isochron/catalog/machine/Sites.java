@@ -18,6 +18,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.random.RandomGenerator;
 
 /** Whether a cluster takes writes or follows another, and the steps from one to the other. */
 public final class Sites {
@@ -44,6 +45,16 @@ public final class Sites {
     Draft draft = new Draft(restored, index, restored.stampedAt(), true, Labels.NONE);
     follow(draft, from, link);
     return draft.state();
+  }
+
+  /**
+   * The number with which a standby would take over from a primary that may go on. Of two standbys,
+   * the one that does so later gets the higher.
+   */
+  public static long failoverNumber(
+      CatalogState standby, long highest, Instant now, RandomGenerator random) {
+    Instant time = Collections.max(List.of(now, standby.stampedAt()));
+    return JUMP + standby.gaps().nextNumber(highest, time, time, random);
   }
 
   private static long beyond(long highest, long random) {
@@ -114,6 +125,8 @@ public final class Sites {
       case SiteCommand.Relink it ->
           draft.site = draft.site.with(upstream(draft, it.upstream()).withLink(it.link()));
       case SiteCommand.Fence fence -> fence(draft, fence.successor());
+      case SiteCommand.RenewRole _ -> draft.site = draft.site.since(draft.index);
+      case SiteCommand.Unfence _ -> unfence(draft);
       case SiteCommand.Demote demote -> demote(draft, demote);
       case SiteCommand.Promote promote -> promote(draft, promote);
     }
@@ -161,6 +174,18 @@ public final class Sites {
         draft,
         "fence",
         "it takes no more writes, since cluster %s is promoted".formatted(successor));
+  }
+
+  private static void unfence(Draft draft) {
+    Site.Fence fence = draft.site.fence();
+    if (fence == null) {
+      throw SqlState.WRONG_OBJECT_TYPE.error("cluster %s is not fenced".formatted(draft.clusterId));
+    }
+    draft.site = new Site(null, null, draft.site.promotion(), draft.index);
+    record(
+        draft,
+        "unfence",
+        "it takes writes again, since cluster %s was not promoted".formatted(fence.successor()));
   }
 
   private static void demote(Draft draft, SiteCommand.Demote demote) {

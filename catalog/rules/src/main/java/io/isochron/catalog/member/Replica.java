@@ -102,7 +102,7 @@ public final class Replica {
     step.deltas().forEach(history::add);
     step.events().forEach(history::add);
     if (!step.events().isEmpty() && decoded.format() >= 3) {
-      history.addDefinitions(step.events().getFirst(), Redefinition.between(state(), next));
+      history.addDefinitions(step.events().getFirst(), Redefinition.between(state(), step));
     }
     if (next.index() == index) {
       if (minuteOf(next) != minuteOf(state())) {

@@ -160,6 +160,7 @@ final class StreamServer {
         own,
         own.isEmpty()
             ? Bytes.EMPTY
-            : Redefinition.compress(history.definitionsOf(own.getFirst().number())));
+            : Redefinition.compress(
+                history.definitionsOf(own.getFirst().number()), state.formatVersion()));
   }
 }

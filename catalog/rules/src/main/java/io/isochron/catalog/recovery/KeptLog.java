@@ -3,7 +3,6 @@ package io.isochron.catalog.recovery;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.wire.CatalogMethods;
@@ -76,7 +75,7 @@ public record KeptLog(
         givenUp,
         configured,
         Math.max(confirmed, confirmedDelta),
-        DeltaGaps.nextNumber(highest, state().stampedAt(), now, random));
+        state().gaps().nextNumber(highest, state().stampedAt(), now, random));
   }
 
   private static KeptLog longest(

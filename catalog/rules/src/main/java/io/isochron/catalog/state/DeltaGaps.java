@@ -1,5 +1,7 @@
 package io.isochron.catalog.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.isochron.core.error.SqlState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -42,18 +44,33 @@ public record DeltaGaps(List<Gap> gaps) {
   /**
    * A number that no lost entry can have given out: the time in microseconds. A catalog commits
    * fewer than a million deltas a second, so its numbers never overtake the clock. That also holds
-   * for a lost branch that began with a gap of its own, and of which no node has a trace.
+   * for a lost branch that began with a gap of its own, and of which no node has a trace. Once the
+   * numbers have jumped ahead of the clock, they stay as far ahead.
    *
    * @param highest of all the numbers that are known to have been given out
    * @param stampedAt the last stamp of the log that is kept
    */
-  public static long nextNumber(
-      long highest, Instant stampedAt, Instant now, RandomGenerator random) {
-    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, now);
+  public long nextNumber(long highest, Instant stampedAt, Instant now, RandomGenerator random) {
+    long micros = micros(now) + lead();
     boolean isClockBehind = micros <= highest || now.isBefore(stampedAt);
     return isClockBehind
         ? Math.max(highest, micros) + BLIND_JUMP + random.nextLong(BLIND_SPREAD)
         : micros;
+  }
+
+  /**
+   * How far the numbers run ahead of the clock. A lead of a few days is only that of an old stamp.
+   */
+  private long lead() {
+    return gaps.stream()
+        .mapToLong(it -> it.next - micros(requireNonNullElse(it.until, it.from)))
+        .filter(lead -> lead >= BLIND_JUMP / 2)
+        .max()
+        .orElse(0);
+  }
+
+  private static long micros(Instant time) {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, time);
   }
 
   /** The new gap replaces one that no delta has ended yet. */

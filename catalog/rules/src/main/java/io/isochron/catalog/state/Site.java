@@ -112,15 +112,28 @@ public record Site(
     return new Site(now, null, null, roleSince);
   }
 
+  public Site since(long index) {
+    return new Site(upstream, fence, promotion, index);
+  }
+
+  public boolean isFencedFor(UUID successor) {
+    return fence != null && fence.successor.equals(successor);
+  }
+
   public boolean takesWrites() {
     return upstream == null && fence == null;
   }
 
   /** Whether no other site can have a delta, committed by this time, that this cluster lacks. */
   public boolean isCompleteAt(Instant time) {
+    return !time.isAfter(completeUntil());
+  }
+
+  /** The last time for which that holds. */
+  public Instant completeUntil() {
     return upstream != null
-        ? !time.isAfter(upstream.completeUntil)
-        : fence == null || !time.isAfter(fence.end.stampedAt());
+        ? upstream.completeUntil
+        : fence != null ? fence.end.stampedAt() : Instant.MAX;
   }
 
   /** As {@code sys.replication} shows it. */

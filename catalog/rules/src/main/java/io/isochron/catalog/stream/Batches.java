@@ -2,9 +2,12 @@ package io.isochron.catalog.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.machine.Redefinition;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Edits;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Origin;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.StreamPosition;
@@ -76,10 +79,12 @@ public final class Batches {
 
   private Planned planOne(StreamPosition from, List<Commit> commits) {
     Map<Integer, LongSummaryStatistics> changes = new TreeMap<>();
-    boolean lacksRows = false;
+    boolean lacksRows = commits.stream().anyMatch(this::fillsPurgedTable);
     for (DeltaRecord delta :
         commits.stream().flatMap(it -> Stream.ofNullable(it.delta())).toList()) {
-      for (String name : delta.tables()) {
+      // Only its session can read a temporary table, so no copy needs its rows.
+      for (String name :
+          delta.tables().stream().filter(it -> !Namespace.isTemporary(it)).toList()) {
         List<Table> tables = changedAs(name, delta.delta());
         lacksRows |= tables.isEmpty() && delta.rowCount() > 0;
         for (Table table : tables) {
@@ -100,6 +105,21 @@ public final class Batches {
                 .toList();
     return new Planned(
         new StreamRecord.Begin(from, commits, List.copyOf(changes.keySet()), purged), shards);
+  }
+
+  /** A name alone does not show that, if the commit takes it from another table, which remains. */
+  private boolean fillsPurgedTable(Commit commit) {
+    DeltaRecord delta = commit.delta();
+    return delta != null
+        && delta.rowCount() > 0
+        && commit.definitions().length > 0
+        && Redefinition.ofCompressed(commit.definitions()).edits().tables().entrySet().stream()
+            .filter(
+                it ->
+                    it.getValue().fate() == Edits.Fate.KEPT
+                        && !state.tables().containsKey(it.getKey()))
+            .map(it -> it.getValue().name())
+            .anyMatch(name -> !Namespace.isTemporary(name) && delta.tables().contains(name));
   }
 
   /** A delta that rebuilds a table changes both the one that it drops and the one that it makes. */

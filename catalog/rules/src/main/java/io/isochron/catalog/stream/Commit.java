@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param delta null if it took none, as a grant does
  * @param gap the numbers that were skipped before that delta, if any
  * @param events the entry's first few; the others follow as commits of their own
- * @param definitions a {@code Redefinition} under zlib; empty if the entry defined nothing
+ * @param definitions a compressed {@code Redefinition}; empty if the entry defined nothing
  */
 public record Commit(
     @Nullable DeltaRecord delta,

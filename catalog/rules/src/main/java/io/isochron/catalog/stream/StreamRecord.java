@@ -6,6 +6,7 @@ import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.Table;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -75,6 +76,21 @@ public sealed interface StreamRecord {
           floors,
           state.consumers().values().stream().filter(it -> !it.isOfCluster()).toList(),
           state.clocks().allSpans());
+    }
+
+    /** With these counters in place of its own of the same ids. */
+    public Checkpoint withCounters(Map<Integer, Sequences.Counter> others) {
+      Map<Integer, Sequences.Counter> all = new TreeMap<>(counters);
+      all.putAll(others);
+      return new Checkpoint(head, all, floors, consumers, doubts);
+    }
+
+    /** One that vouches for no later time than this. */
+    public Checkpoint notAfter(Instant time) {
+      var capped = new StreamPosition(head.cluster(), head.delta(), head.event(), time);
+      return time.isBefore(head.stampedAt())
+          ? new Checkpoint(capped, counters, floors, consumers, doubts)
+          : this;
     }
 
     /** Without what a state has already. */

@@ -381,6 +381,50 @@ class TwoSitesTest {
         .isGreaterThan(FAR + (1L << 40));
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void ofTwoStandbysTheOneThatTakesOverLaterGetsTheHigherNumbers(int seed) {
+    Random random = new Random(seed);
+    for (int failovers = 0; failovers < 3; failovers++) {
+      standby.catchUp(primary);
+      CatalogState state = standby.state();
+      long earlier =
+          Sites.failoverNumber(state, state.lastDelta(), primary.clock.plusSeconds(1), random);
+      long later =
+          Sites.failoverNumber(state, state.lastDelta(), primary.clock.plusSeconds(11), random);
+      assertThat(earlier).isGreaterThan(state.lastDelta() + (1L << 40));
+      assertThat(later).isEqualTo(earlier + 10_000_000);
+      primary.recover(later);
+    }
+  }
+
+  @Test
+  void aTableKeepsAStandbysEnginesWhileThePrimaryKeepsItsOwn() {
+    List<String> own = standby.state().tables().get(1).copies();
+    for (String engine : List.of("row", "column")) {
+      standby.attempt(new Command.AddNode(Node.of(engine, engine, engine, engine))).accepted();
+    }
+    primary.define(new Command.RenameTable(1, "second")).accepted();
+    primary.create("third").accepted();
+    standby.catchUp(primary);
+    assertThat(standby.state().tables().get(1).copies()).isEqualTo(own);
+    assertThat(standby.state().tables().get(2).copies()).containsExactly("row", "column");
+  }
+
+  @Test
+  void aTruncationHasItsPlaceInTheStreamThoughAStandbyHoldsTheHistory() {
+    ConsumerChange create = ConsumerChange.Create.ofCluster(1, NamedConsumer.USUAL_MAX_LAG);
+    primary.attempt(new Command.ChangeConsumer("standby_1", User.ADMIN, create)).accepted();
+    primary.write(1, 0).accepted();
+    long floor = primary.write(1, 0).accepted().delta();
+    primary.define(new Command.RaiseFloor(1, floor)).accepted();
+    primary.write(1, 0).accepted();
+    primary.write(1, 0).accepted();
+    standby.replay(primary, 3);
+    assertThat(standby.state().lastDelta()).isEqualTo(floor + 1);
+    assertThat(standby.state().tables().get(1).floor()).isEqualTo(floor);
+  }
+
   @Test
   void aBackupOfAStandbyHoldsItsFloorBackUpToABound() {
     Age policy = new Age(0, null);

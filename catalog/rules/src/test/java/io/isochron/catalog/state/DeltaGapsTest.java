@@ -53,19 +53,19 @@ class DeltaGapsTest {
 
   @Test
   void aLaterRecoveryFromTheSameLogPassesAllThatAnEarlierOneCanHaveGivenOut() {
-    long first = DeltaGaps.nextNumber(7, NOON, NOON.plusSeconds(60), random);
-    long second = DeltaGaps.nextNumber(7, NOON, NOON.plusSeconds(70), random);
+    long first = DeltaGaps.NONE.nextNumber(7, NOON, NOON.plusSeconds(60), random);
+    long second = DeltaGaps.NONE.nextNumber(7, NOON, NOON.plusSeconds(70), random);
     assertThat(second - first).isEqualTo(10_000_000);
     assertThat(second).as("a double holds it exactly").isLessThan(1L << 53);
   }
 
   @Test
   void aClockThatIsBehindStillGivesANumberFarBeyondTheHighest() {
-    long highest = DeltaGaps.nextNumber(7, NOON, NOON, random);
+    long highest = DeltaGaps.NONE.nextNumber(7, NOON, NOON, random);
     for (long seen : List.of(7L, highest)) {
-      long next = DeltaGaps.nextNumber(seen, NOON, NOON.minusSeconds(3600), random);
+      long next = DeltaGaps.NONE.nextNumber(seen, NOON, NOON.minusSeconds(3600), random);
       assertThat(next).isGreaterThan(highest + 1_000_000_000L);
-      assertThat(DeltaGaps.nextNumber(seen, NOON, NOON.minusSeconds(3600), random))
+      assertThat(DeltaGaps.NONE.nextNumber(seen, NOON, NOON.minusSeconds(3600), random))
           .isNotCloseTo(next, within(1_000_000_000L));
     }
   }

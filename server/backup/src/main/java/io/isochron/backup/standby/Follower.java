@@ -1,5 +1,7 @@
 package io.isochron.backup.standby;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.backup.stream.DeltaReader;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
@@ -14,6 +16,7 @@ import io.isochron.catalog.stream.StreamMethods.Page;
 import io.isochron.catalog.stream.StreamRecord;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.client.OperatorMethods;
+import io.isochron.client.OperatorMethods.SiteReport;
 import io.isochron.config.Secrets;
 import io.isochron.coordinator.write.Replayer;
 import io.isochron.coordinator.write.Writes;
@@ -141,6 +144,7 @@ public final class Follower {
     private final PrimaryConnection primary;
     private final DeltaReader reader;
     private final Replayer replayer = new Replayer(writes);
+    private final ShownState shown = new ShownState(scheduler, this::askSite);
     private Backoff pauses = newPauses();
     private Deadline troubleDue = scheduler.deadline(GRACE);
     private Deadline reportDue = scheduler.deadline(Duration.ZERO);
@@ -188,15 +192,55 @@ public final class Follower {
             "the primary is at version %d; upgrade this standby, and it goes on"
                 .formatted(page.version()));
       }
+      SiteReport earlier = shown.latest();
+      IsochronException doubt = shown.await(head, GRACE);
+      Site site = doubt == null ? requireNonNull(shown.latest()).site() : null;
+      boolean isLatest =
+          site != null && (site.takesWrites() || site.isFencedFor(catalog.state().clusterId()));
       progressDue = scheduler.deadline(BETWEEN_REPORTS);
-      var _ =
+      StreamPosition reached =
           reader.read(
               page,
               upstream.position(),
-              replayer.andThen(it -> showProgress(page, it)),
+              isLatest ? replayer.andThen(it -> showProgress(page, it)) : replayer,
               ROWS_PATIENCE);
+      if (doubt != null) {
+        throw doubt; // Only now, since those deltas have committed, and the primary may be dying.
+      } else if (isLatest) {
+        checkpointIfDue(upstream, page, page.checkpoint());
+      } else if (earlier != null && reached.isAt(head) && head.covers(earlier.head())) {
+        // Another site takes the writes, so the source's own clock says nothing of what is missing.
+        Site then = earlier.site();
+        checkpointIfDue(
+            upstream,
+            page,
+            page.checkpoint().notAfter(earlier.head().stampedAt()).notAfter(then.completeUntil()));
+        if (then.fence() != null) {
+          throw SqlState.READ_ONLY.error(
+              "the primary has made way for cluster %s; run `isochron standby` with that one"
+                  .formatted(then.fence().successor()));
+        }
+      }
+      scheduler.sleep(nextPage.remaining());
+    }
+
+    private SiteReport askSite() {
+      try {
+        return Futures.join(
+            primary
+                .network()
+                .call(reader.member(), OperatorMethods.SITE, Done.DONE, REPORT_ANSWER));
+      } catch (IsochronException e) {
+        reader.askAnother();
+        throw e;
+      }
+    }
+
+    private void checkpointIfDue(
+        Site.Upstream upstream, Page page, StreamRecord.Checkpoint checkpoint) {
+      StreamPosition head = checkpoint.head();
       if (head.stampedAt().isAfter(checkpointed) && checkpointDue.hasPassed()) {
-        replayer.accept(page.checkpoint());
+        replayer.accept(checkpoint);
         checkpointed = head.stampedAt();
         checkpointDue = scheduler.deadline(BETWEEN_CHECKPOINTS);
         List<String> members = CatalogMethods.Members.among(page.nodes()).addresses();
@@ -206,7 +250,6 @@ public final class Follower {
               new SiteCommand.Relink(head.cluster(), link.withMembers(members).encrypt(secrets)));
         }
       }
-      scheduler.sleep(nextPage.remaining());
     }
 
     /** A page may take minutes, and meanwhile both sites should show how far it has got. */

@@ -17,7 +17,7 @@ final class PrimaryConnection implements AutoCloseable {
     this.link = link;
     network = new NettyNetwork(link.keys().credentials(link.consumer()), 1, 2, scheduler::halt);
     network.callAnotherCluster();
-network.awaitArrivingReplies();
+    network.awaitArrivingReplies();
   }
 
   NettyNetwork network() {

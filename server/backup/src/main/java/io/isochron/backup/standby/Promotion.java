@@ -1,15 +1,19 @@
 package io.isochron.backup.standby;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import io.isochron.backup.Backup;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.SiteCommand;
 import io.isochron.catalog.SiteCommand.Promote;
-import io.isochron.catalog.state.DeltaGaps;
+import io.isochron.catalog.machine.Sites;
+import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.User;
+import io.isochron.catalog.stream.StreamMethods;
 import io.isochron.client.Operator;
 import io.isochron.client.OperatorMethods;
 import io.isochron.client.OperatorMethods.SiteReport;
@@ -39,6 +43,14 @@ public final class Promotion {
   /** How long a standby may go without progress before the wait for it is given up. */
   private static final Duration STALL = Duration.ofMinutes(10);
 
+  /**
+   * The primary is fenced once the standby has needed no longer than this to draw level with it.
+   */
+  private static final Duration NEARLY_LEVEL = Duration.ofSeconds(5);
+
+  private static final int TRIES_TO_DRAW_LEVEL = 20;
+  private static final int FIRST_VERSION_WITH_UNFENCE = 4;
+
   private final Operator standby;
   private final UUID id;
   private final long roleSince;
@@ -48,6 +60,7 @@ public final class Promotion {
   /** Null if the primary is out of reach. */
   private @Nullable SiteReport primary;
 
+  private int primaryVersion;
   private String silence = "";
 
   /** Works out a plan, and changes nothing. Empty if the cluster has been promoted already. */
@@ -77,7 +90,12 @@ public final class Promotion {
     try {
       SiteReport found = askPrimary(OperatorMethods.SITE, Done.DONE);
       boolean isOwn = found.head().cluster().equals(upstream.position().cluster());
-      primary = isOwn ? found : null;
+      if (isOwn) {
+        primaryVersion =
+            askPrimary(StreamMethods.NEXT, new StreamMethods.Next(found.head(), 1, false))
+                .version();
+        primary = found;
+      }
       silence = "another cluster answers at its addresses";
     } catch (IsochronException e) {
       silence = e.getMessage();
@@ -102,11 +120,12 @@ public final class Promotion {
 
   /** Whether the primary has made way for some other cluster, which may be taking writes. */
   public boolean hasRival() {
-    if (primary == null || primary.site().takesWrites()) {
-      return false;
-    }
-    Site.Fence fence = primary.site().fence();
-    return fence == null || !fence.successor().equals(id);
+    return primary != null && !primary.site().takesWrites() && !primary.site().isFencedFor(id);
+  }
+
+  /** Whether the primary answers, and the promotion may do harm all the same. */
+  public boolean needsSecondLook() {
+    return primary != null && !losesNothing();
   }
 
   private boolean losesNothing() {
@@ -134,7 +153,9 @@ public final class Promotion {
             ? "cannot be reached, and so cannot be fenced. If it still runs, it goes on taking writes, so keep clients away from it."
             : hasRival()
                 ? "has already made way for another cluster. If that one still runs, there will be two that take writes."
-                : "will be fenced, but this standby can no longer catch up with it. To lose nothing, run `isochron standby` again first.";
+                : primary.site().isFencedFor(id) && canUnfence()
+                    ? "is fenced, but this standby can no longer catch up with it. It will take writes again. Only if you then ask once more is this cluster promoted, as follows."
+                    : "will be fenced, but this standby can no longer catch up with it. To lose nothing, run `isochron standby` again first.";
     long latest =
         Math.max(upstream.latestDelta(), hasRival() ? requireNonNull(primary).head().delta() : 0);
     long own = upstream.position().delta();
@@ -151,93 +172,162 @@ public final class Promotion {
    * Carries the plan out, and returns the latest delta once every gateway that is up takes writes.
    */
   public long carryOut() {
-    if (primary != null && !hasRival()) {
-      StreamPosition end = fence();
-      if (losesNothing()) {
-        awaitStandby(end);
-      }
+    boolean fences = primary != null && !hasRival();
+    if (fences) {
+      makeWay(requireNonNull(primary).site());
+    }
+    promote();
+    if (fences) {
       tellPrimary(
           new Command.ChangeConsumer(link.consumer(), User.ADMIN, new ConsumerChange.Drop()),
           Duration.ofSeconds(1));
     }
+    return Standby.informGateways(standby).head().delta();
+  }
+
+  /** Returns once the primary is fenced, and the standby has all that it can get. */
+  private void makeWay(Site found) {
+    if (found.takesWrites() && losesNothing()) {
+      drawLevel();
+    } else if (!found.takesWrites() && !losesNothing() && canUnfence()) {
+      throw giveBack("this standby can no longer catch up; run `isochron standby` again");
+    }
+    StreamPosition end = fence(found);
+    String obstacle = losesNothing() ? awaitStandby(end, end.stampedAt()) : null;
+    if (obstacle != null) {
+      throw canUnfence()
+          ? giveBack(obstacle)
+          : unfinished("is fenced at delta " + end.delta(), obstacle);
+    }
+  }
+
+  private void drawLevel() {
+    String obstacle = null;
+    for (int tries = 0; obstacle == null && tries < TRIES_TO_DRAW_LEVEL; tries++) {
+      Deadline soon = standby.scheduler().deadline(NEARLY_LEVEL);
+      StreamPosition head = askPrimary(OperatorMethods.SITE, Done.DONE).head();
+      // Only a standby that is following now hears of a later time.
+      obstacle = awaitStandby(head, head.stampedAt().plusNanos(1));
+      if (obstacle == null && !soon.hasPassed()) {
+        return;
+      }
+    }
+    throw SqlState.UNAVAILABLE.error(
+        "nothing was changed, and the primary goes on taking writes: "
+            + requireNonNullElse(
+                obstacle,
+                "this standby does not draw level with it; pause the large writes first"));
+  }
+
+  /**
+   * A standby that has been recovered may have lost a promotion, and the numbers that it gave out.
+   */
+  private boolean canUnfence() {
+    return primaryVersion >= FIRST_VERSION_WITH_UNFENCE && !upstream.recovered();
+  }
+
+  /**
+   * Lifts the fence, and returns the error to end with. Another run may be counting on that fence.
+   * But it has read the standby's role before it renewed the primary's, and this does the reverse,
+   * so one of the two is refused.
+   */
+  private IsochronException giveBack(String obstacle) {
+    Site fenced = askPrimary(OperatorMethods.SITE, Done.DONE).site();
+    standby.ask(OperatorMethods.SUBMIT, inRole(roleSince, new SiteCommand.RenewRole()));
+    if (fenced.isFencedFor(id)) {
+      tellPrimary(inRole(fenced.roleSince(), new SiteCommand.Unfence()), REACH);
+    }
+    return askPrimary(OperatorMethods.SITE, Done.DONE).site().takesWrites()
+        ? SqlState.UNAVAILABLE.error(
+            "this cluster was not promoted, and the primary takes writes again: " + obstacle)
+        : unfinished("is still fenced", obstacle);
+  }
+
+  private void tellPrimary(Command command, Duration patience) {
+    try (PrimaryConnection connection = new PrimaryConnection(link, standby.scheduler())) {
+      connection.askAll(OperatorMethods.SUBMIT.acrossClusters(primaryVersion), command, patience);
+    } catch (IsochronException e) {
+      LOG.debug("The primary does not confirm {}: {}", command, e.getMessage());
+    }
+  }
+
+  private static Command inRole(long since, SiteCommand command) {
+    return new Command.OfSite(new SiteCommand.InRole(since, command));
+  }
+
+  private void promote() {
     Scheduler scheduler = standby.scheduler();
-    // A jump by the clock alone could land among the numbers of a primary that has lately jumped
-    // too.
     long next =
-        DeltaGaps.nextNumber(
+        Sites.failoverNumber(
+            Backup.latestState(standby),
             Math.max(upstream.latestDelta(), primary == null ? 0 : primary.head().delta()),
-            Instant.MAX,
             scheduler.now(),
             scheduler.random());
     Promote promote =
         new Promote(losesNothing() ? Promote.Kind.SWITCHOVER : Promote.Kind.FAILOVER, next);
     try {
-      standby.ask(
-          OperatorMethods.SUBMIT, new Command.OfSite(new SiteCommand.InRole(roleSince, promote)));
+      standby.ask(OperatorMethods.SUBMIT, inRole(roleSince, promote));
     } catch (IsochronException e) {
       // A request whose answer was lost is sent again, and then finds no standby.
       if (!standby.ask(OperatorMethods.SITE, Done.DONE).site().takesWrites()) {
         throw e;
       }
     }
-    return Standby.informGateways(standby).head().delta();
   }
 
   /** Every member is asked, so all but one are refused. Only the state says whether it worked. */
-  private StreamPosition fence() {
-    SiteCommand command =
-        new SiteCommand.InRole(
-            requireNonNull(primary).site().roleSince(), new SiteCommand.Fence(id));
-    tellPrimary(new Command.OfSite(command), REACH);
-    Site.Fence fence;
+  private StreamPosition fence(Site found) {
+    boolean changes = found.takesWrites() || primaryVersion >= FIRST_VERSION_WITH_UNFENCE;
+    if (changes) {
+      SiteCommand command =
+          found.takesWrites() ? new SiteCommand.Fence(id) : new SiteCommand.RenewRole();
+      tellPrimary(inRole(found.roleSince(), command), REACH);
+    }
+    Site now;
     try {
-      fence = askPrimary(OperatorMethods.SITE, Done.DONE).site().fence();
+      now = askPrimary(OperatorMethods.SITE, Done.DONE).site();
     } catch (IsochronException e) {
       throw unfinished("may be fenced, but has stopped answering", e.getMessage());
     }
-    if (fence == null || !fence.successor().equals(id)) {
+    if (!now.isFencedFor(id) || changes && now.roleSince() == found.roleSince()) {
       throw unfinished("has not made way for this cluster", "see its sys.replication");
     }
-    return fence.end();
+    return requireNonNull(now.fence()).end();
   }
 
-  private void tellPrimary(Command command, Duration patience) {
-    try (PrimaryConnection connection = new PrimaryConnection(link, standby.scheduler())) {
-      connection.askAll(OperatorMethods.SUBMIT, command, patience);
-    } catch (IsochronException e) {
-      LOG.debug("The primary does not confirm {}: {}", command, e.getMessage());
-    }
-  }
-
-  /** Waits for a checkpoint from after the fence, which has the sequences' last counters too. */
-  private void awaitStandby(StreamPosition end) {
+  /**
+   * Waits for a place, and for a checkpoint from a time on, which has the sequences' counters too.
+   * Returns null, or else why the standby does not get there.
+   */
+  private @Nullable String awaitStandby(StreamPosition end, Instant time) {
     StreamPosition reached = upstream.position();
     Deadline stalled = standby.scheduler().deadline(STALL);
     Deadline troubled = standby.scheduler().deadline(REACH);
     while (true) {
       Site.Upstream now = standby.ask(OperatorMethods.SITE, Done.DONE).site().upstream();
-      if (now == null
-          || now.position().covers(end) && !now.completeUntil().isBefore(end.stampedAt())) {
-        return;
+      if (now == null || now.position().covers(end) && !now.completeUntil().isBefore(time)) {
+        return null;
       }
       if (!reached.covers(now.position())) {
         reached = now.position();
         stalled = standby.scheduler().deadline(STALL);
       }
-      if (now.trouble() == null) {
+      boolean hasGateway =
+          standby.members().values().stream()
+              .anyMatch(it -> it.role().equals(Node.GATEWAY) && it.up());
+      if (now.trouble() == null && hasGateway) {
         troubled = standby.scheduler().deadline(REACH);
       }
       if (stalled.hasPassed() || troubled.hasPassed()) {
-        throw unfinished(
-            "is fenced at delta %d, but this standby is stuck at delta %d"
-                .formatted(end.delta(), reached.delta()),
-            now.trouble() == null ? "see its gateways" : now.trouble().message());
+        return "this standby is stuck at delta %d of %d: %s"
+            .formatted(
+                reached.delta(), end.delta(), requireNonNullElse(now.advice(), "see its gateways"));
       }
       standby
           .progress()
           .offer(
               () ->
-                  "the primary is fenced at delta %d, and this cluster is at %d"
+                  "waiting for delta %d; this cluster is at %d"
                       .formatted(end.delta(), now.position().delta()));
       Operator.pause();
     }

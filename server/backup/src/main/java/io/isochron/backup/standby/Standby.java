@@ -1,5 +1,7 @@
 package io.isochron.backup.standby;
 
+import io.isochron.backup.Backup;
+import io.isochron.backup.BackupLocation;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.SiteCommand;
@@ -58,9 +60,12 @@ public final class Standby {
     return PrimaryLink.between(primary.file(), own);
   }
 
-  /** Has the primary keep its history from its latest delta on, ahead of a snapshot. */
-  public void holdHistory() {
+  /**
+   * Backs the primary up, and has it keep its history from then on. Returns that backup's state.
+   */
+  public CatalogState takeSnapshot(BackupLocation place) {
     holdHistoryFrom(source.head().delta());
+    return Backup.take(primary, place).state();
   }
 
   private void holdHistoryFrom(long delta) {
@@ -121,9 +126,20 @@ public final class Standby {
     } else if (isGone(() -> holdHistoryFrom(promotion.ours().delta()))) {
       return Outcome.TOO_FAR_BEHIND;
     }
+    dropConsumerOfPrimary(cluster);
     submit(cluster, new SiteCommand.Demote(promotion, link().encrypt(own.secrets())));
     var _ = informGateways(cluster);
     return Outcome.FOLLOWS;
+  }
+
+  /** A primary that was out of reach still holds history for the standby that took over from it. */
+  private void dropConsumerOfPrimary(Operator cluster) {
+    String name = PrimaryLink.between(own, primary.file()).consumer();
+    if (Backup.latestState(cluster).consumers().containsKey(name)) {
+      cluster.ask(
+          OperatorMethods.SUBMIT,
+          new Command.ChangeConsumer(name, User.ADMIN, new ConsumerChange.Drop()));
+    }
   }
 
   /** Whether a standby of this primary has to start again, and would lose no change by that. */
@@ -143,6 +159,7 @@ public final class Standby {
     } else if (upstream.needsSnapshot() || isGone(() -> holdHistoryFrom(position.delta()))) {
       return Outcome.TOO_FAR_BEHIND;
     }
+    dropConsumerOfPrimary(cluster);
     submit(cluster, new SiteCommand.Relink(position.cluster(), link().encrypt(own.secrets())));
     return Outcome.FOLLOWS;
   }

@@ -41,6 +41,9 @@ public final class DeltaReader {
   /** The rows of a batch of several deltas are held whole, here and wherever it is applied. */
   private static final long BATCH_BYTES = 32 << 20;
 
+  /** A commit's definitions must fit one entry of a catalog's log, beside its events and seals. */
+  private static final int MOST_DEFINITION_BYTES = (3 << 20) - (256 << 10);
+
   /** Small batches are fetched while earlier ones are saved, or each would cost a round trip. */
   private static final int BATCHES_AHEAD = 8;
 
@@ -193,6 +196,10 @@ public final class DeltaReader {
     for (Planned batch : page.batches()) {
       while (ahead.size() < BATCHES_AHEAD && unasked.hasNext()) {
         ahead.add(fetchIfSmall(fetcher, unasked.next()));
+      }
+      if (batch.begin().commits().getFirst().definitions().length > MOST_DEFINITION_BYTES) {
+        throw SqlState.HISTORY_GONE.error(
+            "a change of definitions after delta %d is too large to replay".formatted(at.delta()));
       }
       int commits = batch.begin().commits().size();
       try {

@@ -1,6 +1,8 @@
 package io.isochron.backup.stream;
 
+import io.isochron.catalog.machine.Redefinition;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.stream.Commit;
 import io.isochron.catalog.stream.StreamMethods;
 import io.isochron.catalog.stream.StreamRecord;
@@ -11,6 +13,8 @@ import io.isochron.rpc.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -30,6 +34,10 @@ public final class RemoteApplier implements Consumer<StreamRecord> {
   private final String gateway;
   private final long lastDelta;
   private final UUID sender = UUID.randomUUID();
+
+  /** The counters that the commits which are left out dropped or set back, as they were before. */
+  private final Map<Integer, Sequences.Counter> formerCounters = new TreeMap<>();
+
   private List<StreamRecord> unsent = new ArrayList<>();
   private long unsentBytes;
   private long sequence;
@@ -57,6 +65,11 @@ public final class RemoteApplier implements Consumer<StreamRecord> {
             begin.commits().stream()
                 .takeWhile(it -> it.after(begin.from()).delta() <= lastDelta)
                 .toList();
+        begin.commits().stream()
+            .skip(wanted.size())
+            .filter(it -> it.definitions().length > 0)
+            .map(it -> Redefinition.ofCompressed(it.definitions()))
+            .forEach(it -> it.formerCounters().forEach(formerCounters::putIfAbsent));
         isInBatch = !wanted.isEmpty();
         if (isInBatch) {
           var cut = new StreamRecord.Begin(begin.from(), wanted, begin.tables(), begin.purged());
@@ -65,7 +78,7 @@ public final class RemoteApplier implements Consumer<StreamRecord> {
       }
       case StreamRecord.Rows rows when rows.delta() <= lastDelta -> add(rows, rows.packed().length);
       case StreamRecord.End end when isInBatch -> add(end, BATCH_BYTES);
-      case StreamRecord.Checkpoint checkpoint -> add(checkpoint, BATCH_BYTES);
+      case StreamRecord.Checkpoint it -> add(it.withCounters(formerCounters), BATCH_BYTES);
       case StreamRecord.Rows _, StreamRecord.End _ -> {}
     }
   }

@@ -1,5 +1,7 @@
 package io.isochron.host.cold;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
@@ -18,8 +20,11 @@ import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import io.isochron.host.follow.FollowedLog;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 
 /**
  * Keeps a copy of a cluster, which has the same id, from changing the original's cold store.
@@ -145,7 +150,7 @@ public final class StoreOwnership {
     long token = scheduler.random().nextLong();
     Command claim = new Command.ClaimColdStore(token, latest, place);
     long index = catalog.submit(claim, scheduler.deadline(PATIENCE)).index();
-    String name = prefix() + ending(new Mark(index, token));
+    String name = prefix(store, catalog.state().clusterId()) + ending(new Mark(index, token));
     followed.noteUnlessFull();
     try {
       store.put(name, Bytes.EMPTY, 0);
@@ -224,11 +229,25 @@ public final class StoreOwnership {
 
   /** Oldest first. Marks that were copied here with a whole store have another prefix. */
   private List<String> storedMarks() {
-    return store.list(prefix()).stream().filter(name -> name.endsWith(".mark")).sorted().toList();
+    return storedMarks(store, catalog.state().clusterId());
   }
 
-  private String prefix() {
-    return ColdName.markPrefix(catalog.state().clusterId()) + "%x_".formatted(store.identity());
+  private static List<String> storedMarks(ColdStore store, UUID cluster) {
+    return store.list(prefix(store, cluster)).stream()
+        .filter(name -> name.endsWith(".mark"))
+        .sorted()
+        .toList();
+  }
+
+  private static String prefix(ColdStore store, UUID cluster) {
+    return ColdName.markPrefix(cluster) + "%x_".formatted(store.identity());
+  }
+
+  /** Whether a cluster made a store's latest mark, and has one of these folders as it had then. */
+  public static boolean isOwner(ColdStore store, CatalogState state, Set<Long> places) {
+    ColdClaims claims = requireNonNullElse(state.coldClaims(), ColdClaims.NONE);
+    return !Collections.disjoint(claims.places().values(), places)
+        && isOurs(storedMarks(store, state.clusterId()), claims);
   }
 
   private static String ending(Mark mark) {

@@ -85,14 +85,16 @@ public final class SpanServer {
     if (table == null) {
       throw SqlState.UNDEFINED_TABLE.error("a table was purged while its changes were being read");
     }
-    if (span.after() < table.history().kept()) {
-      table.requireEveryDeltaFrom(span.after());
+    // Every version of a new table is a change, and its floor may stand at its first delta.
+    boolean isNew = span.after() < table.createdAt();
+    long first = isNew ? table.createdAt() : span.after();
+    if (first < table.history().kept()) {
+      table.requireEveryDeltaFrom(first);
     }
     Schema schema = table.schemaAt(span.through());
     Scan scan =
-        Scan.history(
-                span.after(), span.through(), table.withColumnsUpTo(span.through()).everyValueId())
-            .over(span.after(), span.through(), true)
+        Scan.history(first, span.through(), table.withColumnsUpTo(span.through()).everyValueId())
+            .over(first, span.through(), !isNew)
             .within(new KeyRange(span.key(), null));
     long needed = table.shards().get(span.shard()).neededFor(span.through());
     Route route =

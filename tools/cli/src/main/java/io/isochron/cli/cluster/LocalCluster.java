@@ -4,8 +4,10 @@ import io.isochron.backup.Formation;
 import io.isochron.catalog.raft.CatalogAdmin;
 import io.isochron.catalog.raft.Recovery;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Site;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Operator;
+import io.isochron.client.OperatorMethods;
 import io.isochron.client.Roster;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ColdConfig;
@@ -16,6 +18,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Cores;
 import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.node.Sizing;
 import io.isochron.rpc.Address;
@@ -93,9 +96,19 @@ public final class LocalCluster {
     }
   }
 
+  /** The cluster in a folder. If it is yet to be formed, only a restore can form it from now on. */
+  public static LocalCluster reserve(Path folder, ClusterConfig config) {
+    TextFiles.createFolder(folder);
+    LocalCluster cluster = new LocalCluster(folder);
+    if (!existsIn(folder) || !cluster.isFormed()) {
+      cluster.markRestoring();
+    }
+    return existsIn(folder) ? cluster : create(folder, config);
+  }
+
   /** A new cluster for a restore, or the one that an earlier try left, now with these nodes. */
   public static LocalCluster forRestore(Path folder, ClusterConfig config) {
-    LocalCluster cluster = existsIn(folder) ? open(folder) : create(folder, config);
+    LocalCluster cluster = existsIn(folder) ? open(folder) : reserve(folder, config);
     if (!cluster.config().equals(config)) {
       cluster.requireRestorable();
       if (!Files.exists(cluster.restoring()) || new Formation(cluster.file).hasBegun()) {
@@ -182,12 +195,14 @@ public final class LocalCluster {
                 .orElse(
                     "the restore into "
                         + folder
-                        + " did not finish; run it again, or delete the folder"));
+                        + " did not finish; run it again, or `isochron standby` if that began it, or delete the folder"));
       }
       markRestored();
     }
-    new Formation(file).end();
     long serving = serve();
+    if (new Formation(file).hasBegun()) {
+      endFormationUnlessReplaying();
+    }
     standbyWatcher().start();
     return serving;
   }
@@ -201,6 +216,18 @@ public final class LocalCluster {
       awaitServing(
           operator,
           members().stream().filter(Predicate.not(new Roster(operator)::isBeingAdded)).toList());
+    }
+  }
+
+  private void endFormationUnlessReplaying() {
+    try (Operator operator = new Operator(file, listener)) {
+      Site.Upstream upstream = operator.ask(OperatorMethods.SITE, Done.DONE).site().upstream();
+      if (upstream != null && upstream.link().length == 0) {
+        listener.accept(
+            "the restore into this cluster did not finish; it takes no writes until you run that again");
+      } else {
+        new Formation(file).end();
+      }
     }
   }
 
@@ -260,7 +287,7 @@ public final class LocalCluster {
     requireRestorable();
     boolean isUnformed = Files.exists(unformed());
     if (isUnformed) {
-      TextFiles.write(restoring(), "A restore into this cluster has yet to finish.\n");
+      markRestoring();
     }
     start(config().names());
     try (Operator operator = new Operator(file, listener)) {
@@ -287,7 +314,7 @@ public final class LocalCluster {
   /** Stops the cluster and deletes its data. From the first step on, only a restore can form it. */
   public void clearForRestore() {
     new Formation(file).end();
-    TextFiles.write(restoring(), "A restore into this cluster has yet to finish.\n");
+    markRestoring();
     TextFiles.write(unformed(), "This cluster has yet to be bootstrapped.\n");
     down();
     config().names().forEach(node -> TextFiles.deleteContents(dataFolder(node)));
@@ -298,6 +325,10 @@ public final class LocalCluster {
       throw SqlState.BAD_CONFIGURATION.error(
           folder + " already holds a cluster; restore into a new folder");
     }
+  }
+
+  private void markRestoring() {
+    TextFiles.write(restoring(), "A restore into this cluster has yet to finish.\n");
   }
 
   private void markRestored() {
