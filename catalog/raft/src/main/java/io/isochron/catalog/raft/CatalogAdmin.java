@@ -144,7 +144,7 @@ public final class CatalogAdmin {
           "the members belong to different clusters; stop those that have the wrong data folder");
     }
     String source = Gate.addressOf(best, statuses);
-    Preview preview = peers.call(source, MemberMethods.PREVIEW, Done.DONE);
+    Preview preview = peers.callPatiently(source, MemberMethods.PREVIEW, Done.DONE);
 
     Roll roll = Roll.of(peers.copy(source, false));
     statuses.values().forEach(status -> roll.requireKnows(best.name(), status));
@@ -196,7 +196,7 @@ public final class CatalogAdmin {
     Set<String> givenUp = new TreeSet<>();
     leaderless().values().forEach(status -> givenUp.addAll(status.acquaintances().keySet()));
     givenUp.removeAll(plan.voters().keySet());
-    peers.call(
+    peers.callPatiently(
         requireNonNull(plan.voters().get(plan.source())),
         MemberMethods.FORCE,
         new Force(
