@@ -31,7 +31,7 @@ class TypesAgreementTest extends GatewayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"scalars", "json", "arrays", "enums", "evolution"})
+  @ValueSource(strings = {"scalars", "json", "arrays", "enums", "evolution", "derived", "volatile"})
   void eachStatementGivesTheSameAnswerOnEachEngine(String script) throws IOException, SQLException {
     List<String> differences = new ArrayList<>();
     try (InputStream text = getClass().getResourceAsStream("types/" + script + ".sql");

@@ -1,5 +1,6 @@
 package io.isochron.executor;
 
+import java.util.List;
 import io.isochron.core.error.IsochronException;
 import io.isochron.executor.exchange.Exchange;
 import io.isochron.executor.exchange.Parts;
@@ -10,12 +11,17 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The rows of a query's {@link RepeatedPlans}, each computed at its first use and kept until the
+ * The rows of a query's {@link RepeatedPlans} and of each {@link Plan.Once}, each computed at its first use and kept until the
  * query ends. Only the query's own thread calls it.
  */
 final class SharedResults implements AutoCloseable {
   private Set<Plan> repeated;
   private final Map<Plan, Exchange> kept = new HashMap<>(0);
+
+  /** Rows, and the run that computed them. */
+  private record Drawn(Run run, Exchange rows) {}
+
+  private final Map<Integer, Drawn> drawn = new HashMap<>(0);
 
   SharedResults(Set<Plan> repeated) {
     this.repeated = repeated;
@@ -24,6 +30,26 @@ final class SharedResults implements AutoCloseable {
   /** The step of a plan, which gives the kept rows if the query repeats that plan. */
   static Step step(Plan plan, Step own) {
     return new Step(own.label(), own.inputs(), run -> run.shared().open(plan, own, run));
+  }
+
+  static Step once(Plan.Once plan, Step input) {
+    return new Step(
+        "Once",
+        List.of(input),
+        run -> Parts.lazy(() -> run.shared().rowsOf(plan, input, run).partition(0).readParts(run)));
+  }
+
+  private Exchange rowsOf(Plan.Once plan, Step input, Run run) {
+    Drawn known = drawn.get(plan.id());
+    if (known != null && (!plan.isCorrelated() || known.run.equals(run))) {
+      return known.rows;
+    }
+    Exchange rows = Exchange.collect(run, run.parts(input));
+    drawn.put(plan.id(), new Drawn(run, rows));
+    if (known != null) {
+      known.rows.close();
+    }
+    return rows;
   }
 
   private Parts open(Plan plan, Step own, Run run) {
@@ -54,5 +80,7 @@ final class SharedResults implements AutoCloseable {
   public void close() {
     kept.values().forEach(Exchange::close);
     kept.clear();
+    drawn.values().forEach(it -> it.rows.close());
+    drawn.clear();
   }
 }

@@ -73,6 +73,7 @@ final class Steps {
                     run.context()::checkCancelled));
       }
       case Plan.Aggregate aggregate -> SharedResults.step(plan, AggregateSteps.of(aggregate));
+      case Plan.Once once -> SharedResults.once(once, of(once.input()));
       case Plan.Sort sort -> OrderedSteps.of(sort, null);
       case Plan.Limit limit -> OrderedSteps.of(limit);
       case Plan.Join join -> JoinSteps.of(join);

@@ -29,16 +29,22 @@ public sealed interface Planned {
    * A query.
    *
    * @param names of the plan's columns
+   * @param declaredTypes their types, without the limits that only the planner has worked out
    * @param pointRead the same query in a form that needs no executor, if it has one
    */
   record Select(
       Plan plan,
       List<String> names,
+      List<DataType> declaredTypes,
       @Nullable PointRead pointRead,
       Map<Integer, Boolean> currentReads,
       List<DataType> parameterTypes,
       Map<Tables.Reference, Tables.Relation> resolved)
       implements Planned {
+    public Select(Plan plan, List<String> names, @Nullable PointRead pointRead, Map<Integer, Boolean> currentReads, List<DataType> parameterTypes, Map<Tables.Reference, Tables.Relation> resolved) {
+      this(plan, names, plan.types(), pointRead, currentReads, parameterTypes, resolved);
+    }
+
     /** The result as the columns of a view. */
     public List<Column> columns() {
       List<DataType> types = plan.types();

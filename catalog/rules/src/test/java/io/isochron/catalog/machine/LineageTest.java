@@ -1,5 +1,9 @@
 package io.isochron.catalog.machine;
 
+import io.isochron.catalog.state.ClockReading;
+import io.isochron.catalog.state.Lineage;
+import java.time.Duration;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.state.CatalogState;
@@ -22,6 +26,22 @@ class LineageTest {
       withExceptions = AssertionError.class)
   void theStateDoesNotGrowWithEveryElection() {
     assertThat(bytesAfter100000Elections()).isLessThan(1 << 20);
+  }
+
+  @Test
+  void twoStartsFromTheSameDisksPartThoughBothBeginWithAnEntryThatHasNoTime() {
+    Lineage first = startedAt(Instant.parse("2027-01-05T12:00:00Z"));
+    Lineage second = startedAt(Instant.parse("2027-01-05T12:01:00Z"));
+
+    assertThat(first.lastSharedIndex(second)).isEqualTo(1);
+  }
+
+  private static Lineage startedAt(Instant time) {
+    Request form = new Request.Bootstrap(new UUID(1, 1), List.of(Script.node("row-1")));
+    CatalogState disks = Rules.apply(CatalogState.UNFORMED, 1, Entry.untimed(form), Labels.NONE).state();
+    Entry reading =
+        Entry.untimed(new Request.ReadClocks()).with(new ClockReading(time, Duration.ZERO, 3, true));
+    return Rules.apply(disks, 3, reading.beginning(2), Labels.NONE).state().lineage();
   }
 
   private static int bytesAfter100000Elections() {

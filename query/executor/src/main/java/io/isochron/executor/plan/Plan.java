@@ -121,6 +121,19 @@ public sealed interface Plan {
    */
   record Reorderable(Plan input) implements SameColumns {}
 
+  /**
+   * Rows that are computed once for all the plans with this id.
+   *
+   * @param isCorrelated whether that is for each run of the subquery that has them, and not for the
+   *     statement
+   */
+  record Once(int id, boolean isCorrelated, Plan input) implements Plan {
+    @Override
+    public List<DataType> types() {
+      return input.types();
+    }
+  }
+
   /** SEMI keeps the left rows for which the condition is ever true, and ANTI the others. */
   enum JoinKind {
     INNER,

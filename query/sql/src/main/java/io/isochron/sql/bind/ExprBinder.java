@@ -1,5 +1,8 @@
 package io.isochron.sql.bind;
 
+import io.isochron.executor.plan.Comparison;
+import java.util.function.Function;
+import io.isochron.sql.logical.Volatility;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.IsochronException;
@@ -141,10 +144,37 @@ final class ExprBinder {
   }
 
   private Expr choice(SqlCase choice) {
+    SqlNode operand = operandOf(choice);
+    List<Expr> value = operand == null ? List.of() : List.of(bind(operand));
+    if (!Volatility.affects(value)) {
+      return choice(choice, this::bind);
+    }
+    return queries.workspace.volatility().sharing(
+        value,
+        shared -> choice(choice, when ->
+            new Predicates(this).compare(Comparison.EQUAL, shared.getFirst(), bind(((SqlCall) when).operand(1)))));
+  }
+
+  /** The parser makes each WHEN of a simple CASE an equality with a copy of its operand. */
+  private static @Nullable SqlNode operandOf(SqlCase choice) {
+    List<SqlNode> whens = choice.getWhenOperands();
+    if (whens.size() < 2 || !whens.stream().allMatch(it -> it.getKind() == SqlKind.EQUALS)) {
+      return null;
+    }
+    SqlNode first = ((SqlCall) whens.getFirst()).operand(0);
+    SqlNode last = ((SqlCall) whens.getLast()).operand(0);
+    return first instanceof SqlCall
+            && first.getKind() != SqlKind.ROW
+            && first.getParserPosition().equals(last.getParserPosition())
+        ? first
+        : null;
+  }
+
+  private Expr choice(SqlCase choice, Function<SqlNode, Expr> condition) {
     List<Expr> conditions = new ArrayList<>();
     List<Expr> results = new ArrayList<>();
     for (SqlNode when : choice.getWhenOperands()) {
-      conditions.add(bind(when));
+      conditions.add(condition.apply(when));
       results.add(bind(choice.getThenOperands().get(results.size())));
     }
     return Exprs.when(conditions, results, bind(requireNonNull(choice.getElseOperand())));

@@ -139,7 +139,7 @@ final class FromBinder {
     if (source instanceof SqlIdentifier name && name.isSimple()) {
       Scope.With query = outer.query(name.getSimple());
       if (query != null) {
-        return derived(name.getSimple(), QueryBinder.read(query));
+        return derived(name.getSimple(), QueryBinder.read(query, outer));
       }
     }
     if (source.isA(SqlKind.QUERY)) {

@@ -1,5 +1,6 @@
 package io.isochron.sql.bind;
 
+import io.isochron.sql.logical.Volatility;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.core.error.IsochronException;
@@ -181,6 +182,9 @@ final class Grouping {
 
   /** Makes the groups of one set: from those of the set that has every key, if it can. */
   private Function<Map<Expr, Expr.Input>, Node> grouper(Node input) {
+    if (Volatility.affects(group(input, keys))) {
+      return new DrawnRows(workspace, input, keys, calls)::groupedBy;
+    }
     List<Expr> all = sets.stream().flatMap(List::stream).distinct().toList();
     if (keys.isEmpty()
         || calls.isEmpty()

@@ -1,5 +1,7 @@
 package io.isochron.sql.bind;
 
+import java.util.function.Function;
+import io.isochron.sql.logical.Volatility;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.SqlState;
@@ -60,13 +62,7 @@ final class Predicates {
 
   Expr bind(SqlCall call) {
     if (isQuantified(call)) {
-      Quantified test = new Quantified(call);
-      Expr any =
-          Exprs.when(
-              List.of(test.someTrue(), test.someUnknown()),
-              List.of(Expr.Literal.TRUE, UNKNOWN),
-              Expr.Literal.FALSE);
-      return test.negated ? Exprs.not(any) : any;
+      return quantified(call, Quantified::value);
     }
     SqlKind kind = call.getKind();
     return switch (kind) {
@@ -105,10 +101,14 @@ final class Predicates {
 
   /** Whether a comparison with a subquery is true, where false and NULL need not be told apart. */
   Expr holds(SqlCall call) {
-    Quantified test = new Quantified(call);
-    return test.negated
-        ? Exprs.and(List.of(Exprs.not(test.someTrue()), Exprs.not(test.someUnknown())))
-        : test.someTrue();
+    return quantified(call, Quantified::holds);
+  }
+
+  private Expr quantified(SqlCall call, Function<Quantified, Expr> form) {
+    Volatility volatility = workspace.volatility();
+    Relation bound = binder.queries.bindTyped(call.operand(1), binder.scope);
+    Relation query = workspace.isCorrelated(bound) ? bound : volatility.once(bound);
+    return volatility.sharing(values(call, 0), left -> form.apply(new Quantified(call, left, query)));
   }
 
   private Expr overArray(SqlCall call) {
@@ -169,7 +169,7 @@ final class Predicates {
     return compare(comparison, values(call, 0), values(call, 1));
   }
 
-  private Expr compare(Comparison comparison, Expr left, Expr right) {
+  Expr compare(Comparison comparison, Expr left, Expr right) {
     return parameters.learn(Constants.foldOperands(Exprs.compare(comparison, left, right)));
   }
 
@@ -190,13 +190,16 @@ final class Predicates {
     if (comparison == Comparison.NOT_EQUAL || comparison == Comparison.DISTINCT) {
       return Exprs.or(pairs.get());
     }
-    // Written so that the first value gives a range of keys to scan.
-    boolean below = comparison.holds(-1);
-    Expr a = workspace.again(left.getFirst());
-    Expr b = workspace.again(right.getFirst());
     Expr rest =
         binder.queries.binding.nested(
             () -> compare(comparison, left.subList(1, size), right.subList(1, size)));
+    return workspace.volatility().sharing(
+        List.of(workspace.again(left.getFirst()), workspace.again(right.getFirst())),
+        first -> ordered(comparison.holds(-1), first.getFirst(), first.getLast(), rest));
+  }
+
+  /** Written so that the first value gives a range of keys to scan. */
+  private Expr ordered(boolean below, Expr a, Expr b, Expr rest) {
     Expr decided = compare(below ? Comparison.LESS : Comparison.GREATER, a, b);
     Expr possible = compare(below ? Comparison.LESS_OR_EQUAL : Comparison.GREATER_OR_EQUAL, a, b);
     Expr tied = Exprs.and(List.of(compare(Comparison.EQUAL, a, b), rest));
@@ -261,10 +264,10 @@ final class Predicates {
     private final Relation query;
     private final Expr test;
 
-    Quantified(SqlCall call) {
+    Quantified(SqlCall call, List<Expr> left, Relation query) {
       negated = call.getKind() == SqlKind.NOT_IN || call.getKind() == SqlKind.ALL;
-      query = binder.queries.bindTyped(call.operand(1), binder.scope);
-      left = values(call, 0);
+      this.query = query;
+      this.left = left;
       if (left.size() != query.values().size()) {
         throw SqlState.SYNTAX_ERROR.error(
             "subquery has too "
@@ -274,14 +277,24 @@ final class Predicates {
       test = compare(comparisonForAny(call), left, query.values());
     }
 
-    Expr someTrue() {
+    Expr value() {
+      Expr any =
+          Exprs.when(List.of(someTrue(), someUnknown()), List.of(Expr.Literal.TRUE, UNKNOWN), Expr.Literal.FALSE);
+      return negated ? Exprs.not(any) : any;
+    }
+
+    Expr holds() {
+      return negated ? Exprs.and(List.of(Exprs.not(someTrue()), Exprs.not(someUnknown()))) : someTrue();
+    }
+
+    private Expr someTrue() {
       return exists(test);
     }
 
     /**
      * For one value and a subquery that reads no outer column, this runs the subquery only twice.
      */
-    Expr someUnknown() {
+    private Expr someUnknown() {
       if (left.size() > 1 || workspace.isCorrelated(query)) {
         return exists(new Expr.IsNull(test));
       }

@@ -1,5 +1,6 @@
 package io.isochron.sql.bind;
 
+import io.isochron.sql.logical.Volatility;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.Expr;
@@ -204,7 +205,7 @@ final class QueryBinder {
   }
 
   /** As {@link #use}, in a FROM. Each use runs by itself, so all must be sure to give the same. */
-  static Relation read(Scope.With query) {
+  static Relation read(Scope.With query, Scope reader) {
     Binding binding = query.binder.binding;
     int before = binding.volatileCalls();
     Relation relation = use(query);
@@ -213,7 +214,11 @@ final class QueryBinder {
           "a second use of a WITH query that calls nextval, random or the like", query.item.name);
     }
     query.hasDrawn = binding.volatileCalls() > before;
-    return relation;
+    if (!query.hasDrawn) {
+      return relation;
+    }
+    Volatility volatility = query.binder.workspace.volatility();
+    return reader.mayRunAgainWithin(query.scope) ? volatility.once(relation) : volatility.fenced(relation);
   }
 
   /** The names with the first few replaced. */

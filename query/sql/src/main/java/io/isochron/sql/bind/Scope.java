@@ -80,6 +80,14 @@ record Scope(
     return query != null || outer == null ? query : outer.query(name);
   }
 
+  /** Whether a query here may run several times in one run of an enclosing scope's. */
+  @SuppressWarnings("ReferenceEquality") // Scopes of two levels may have the same contents.
+  boolean mayRunAgainWithin(Scope enclosing) {
+    return queries.values().stream().anyMatch(it -> it.recursion != null)
+        || this != enclosing
+            && (!ranges.isEmpty() || outer != null && outer.mayRunAgainWithin(enclosing));
+  }
+
   /** The item that a column's or a star's path of two parts or more names. */
   Range range(List<String> path) {
     if (path.size() > 3) {

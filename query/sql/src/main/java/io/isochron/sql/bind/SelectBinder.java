@@ -1,5 +1,6 @@
 package io.isochron.sql.bind;
 
+import io.isochron.sql.VolatileFunction;
 import io.isochron.core.error.SqlState;
 import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.Comparison;
@@ -120,8 +121,15 @@ final class SelectBinder {
     if (select.isDistinct()) {
       return distinct(rows, keys, order);
     }
-    // Subqueries may become joins, which keep no order, so they go below the sort.
-    rows = queries.workspace.materialize(rows, Nodes::hasSubquery);
+    // Subqueries may become joins, which keep no order, so they go below the sort. A volatile
+    // value is computed in the sorted order, unless it is what is sorted by.
+    rows =
+        queries.workspace.materialize(
+            rows,
+            it ->
+                VolatileFunction.isCalledBy(it)
+                    ? keys.stream().anyMatch(key -> key.value().equals(it))
+                    : Nodes.hasSubquery(it));
     return sorted(rows, values, keys);
   }
 

@@ -1,5 +1,6 @@
 package io.isochron.sql.bind;
 
+import io.isochron.sql.logical.Digits;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
@@ -34,6 +35,7 @@ public final class Selects {
     return new Planned.Select(
         plan,
         query.names(),
+        new Digits(binding.workspace()).declaredTypes(query),
         namesOthers ? null : pointRead(plan),
         binding.uses().currentReads(),
         binding.parameterTypes(),

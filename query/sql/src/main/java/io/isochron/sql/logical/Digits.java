@@ -1,5 +1,9 @@
 package io.isochron.sql.logical;
 
+import io.isochron.core.schema.DataType;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import io.isochron.core.schema.Decimals;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
@@ -8,10 +12,24 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Tells the decimals whose digits a table or a cast has declared from those whose digits the
- * planner has worked out. To PostgreSQL the latter are plain NUMERIC.
+ * Tells the values whose digits or length a table or a cast has declared from those whose limits
+ * the planner has worked out. To PostgreSQL the latter have none.
  */
-public record Digits(Workspace workspace) {
+public final class Digits {
+  private final Workspace workspace;
+  private final IdentityHashMap<Node, Map<Expr.Input, Boolean>> known = new IdentityHashMap<>();
+
+  public Digits(Workspace workspace) {
+    this.workspace = workspace;
+  }
+
+  /** The types that the columns of a table made from a query get. */
+  public List<DataType> declaredTypes(Relation query) {
+    return query.values().stream()
+        .map(it -> areDeclared(it, query.node()) ? it.type() : it.type().unlimited())
+        .toList();
+  }
+
   /** A decimal that a cast has given, with a trace of that cast even if it changes nothing. */
   public static Expr declare(Expr value) {
     return value.type().precision() == 0 || value instanceof Expr.Cast cast && cast.explicit()
@@ -21,7 +39,7 @@ public record Digits(Workspace workspace) {
 
   /** For a value over the columns of a node. */
   public boolean areDeclared(Expr value, Node node) {
-    return value.type().precision() != 0
+    return !value.type().equals(value.type().unlimited())
         && switch (value) {
           case Expr.Cast cast -> cast.explicit();
           case Expr.Input column -> inColumn(column, node);
@@ -33,6 +51,7 @@ public record Digits(Workspace workspace) {
           // A number has just the digits that it needs, unless it has been given a type.
           case Expr.Literal literal ->
               literal.value() == null
+ || literal.type().kind() != DataType.Kind.DECIMAL
                   || !literal.equals(
                       Expr.Literal.decimal(Decimals.get(literal.type(), literal.toVector(), 0)));
           case Expr.Subquery subquery -> {
@@ -46,6 +65,16 @@ public record Digits(Workspace workspace) {
   }
 
   private boolean inColumn(Expr.Input column, Node node) {
+    Map<Expr.Input, Boolean> ofNode = known.computeIfAbsent(node, _ -> new HashMap<>());
+    Boolean declared = ofNode.get(column);
+    if (declared == null) {
+      declared = trace(column, node);
+      ofNode.put(column, declared);
+    }
+    return declared;
+  }
+
+  private boolean trace(Expr.Input column, Node node) {
     return switch (node) {
       case Node.Leaf(Plan.Values values, List<Expr.Input> columns) when columns.contains(column) ->
           values.rows().stream().allMatch(it -> areDeclared(it.get(columns.indexOf(column)), node));

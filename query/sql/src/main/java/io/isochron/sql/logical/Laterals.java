@@ -65,7 +65,7 @@ public final class Laterals {
     Node matching = Node.filter(right, conditions);
     List<Expr.Input> outer = Nodes.outerColumns(matching, List.of());
     Plan plan = workspace.plan(matching, List.copyOf(columns), outer);
-    return new Node.Lateral(left, plan, List.copyOf(outer), kind == JoinKind.LEFT, columns);
+    return new Node.Lateral(left, plan, workspace.volatility().arguments(outer, matching, List.of()), kind == JoinKind.LEFT, columns);
   }
 
   private @Nullable Node asJoin(Node right, List<Expr> given) {
@@ -86,6 +86,9 @@ public final class Laterals {
     }
     if (conditions.isEmpty() && right.equals(Node.ONE_ROW)) {
       return left;
+    }
+    if (Volatility.affects(right)) {
+      return null;
     }
     if (conditions.isEmpty() && right instanceof Node.Group group && group.keys().isEmpty()) {
       return Node.extend(left, group.calls().stream().map(it -> asSubquery(group, it)).toList());

@@ -127,6 +127,10 @@ final class Lowering {
         Lowered input = lower(joins.input(), below).narrow(below);
         yield new Lowered(new Plan.Reorderable(input.plan), input.columns);
       }
+      case Node.Once it -> {
+        Plan rows = project(it.input(), List.copyOf(it.columns()));
+        yield new Lowered(new Plan.Once(it.id(), it.isCorrelated(), rows), it.columns());
+      }
       case Node.Lateral it -> {
         Lowered input = lower(it.input(), below).narrow(below);
         yield new Lowered(

@@ -1,5 +1,6 @@
 package io.isochron.sql.logical;
 
+import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.AggregateCall;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Plan;
@@ -35,6 +36,9 @@ public sealed interface Node {
 
   /** See {@link Plan.Reorderable}. */
   record Reorderable(Node input) implements Node {}
+
+  /** See {@link Plan.Once}. It gives these of its input's columns. */
+  record Once(int id, boolean isCorrelated, Node input, List<Expr.Input> columns) implements Node {}
 
   /** A key that is a plain column may keep its id. */
   record Group(Node input, List<Definition<Expr>> keys, List<Definition<AggregateCall>> calls)
@@ -72,6 +76,11 @@ public sealed interface Node {
 
   static Node filter(Node input, List<Expr> conditions) {
     return conditions.isEmpty() ? input : new Filter(input, conditions);
+  }
+
+  /** The same rows. Nothing moves below a limit. */
+  static Node fence(Node input) {
+    return new Limit(input, Expr.Literal.of(DataType.BIGINT, 0), null);
   }
 
   static Node extend(Node input, List<Definition<Expr>> definitions) {

@@ -43,6 +43,7 @@ public final class Nodes {
               n.next().withNode(f.apply(n.next().node())),
               n.columns());
       case Node.Reorderable n -> new Node.Reorderable(f.apply(n.input()));
+      case Node.Once n -> new Node.Once(n.id(), n.isCorrelated(), f.apply(n.input()), n.columns());
       case Node.Sort n -> new Node.Sort(f.apply(n.input()), n.keys());
       case Node.Limit n -> new Node.Limit(f.apply(n.input()), n.offset(), n.count());
       case Node.Combine n ->
@@ -75,7 +76,7 @@ public final class Nodes {
           case Node.Leaf(Plan.Series series, _) ->
               Stream.of(series.start(), series.stop(), series.step());
           case Node.Leaf(Plan.TableScan scan, _) -> scan.table().arguments().stream();
-          case Node.Leaf _, Node.Reorderable _ -> Stream.of();
+          case Node.Leaf _, Node.Reorderable _, Node.Once _ -> Stream.of();
           case Node.Filter n -> n.conditions().stream();
           case Node.Extend n -> n.definitions().stream().map(Definition::value);
           case Node.Join n -> n.conditions().stream();
@@ -125,6 +126,7 @@ public final class Nodes {
     switch (node) {
       case Node.Leaf n -> n.columns().forEach(it -> ids.set(it.index()));
       case Node.Combine n -> n.columns().forEach(it -> ids.set(it.index()));
+      case Node.Once n -> n.columns().forEach(it -> ids.set(it.index()));
       case Node.Recursive n -> n.columns().forEach(it -> ids.set(it.index()));
       case Node.Lateral n -> {
         addColumns(n.input(), ids);

@@ -52,6 +52,9 @@ final class Unnesting {
       return outer.node;
     }
     if (node instanceof Node.Extend(Node input, List<Definition<Expr>> definitions)) {
+      if (isSorted(input) && Volatility.affects(Nodes.expressions(node))) {
+        return node;
+      }
       Outer outer = new Outer(input);
       List<Definition<Expr>> replaced = map(definitions, it -> outer.replace(it, false));
       return new Node.Extend(outer.node, replaced);
@@ -251,9 +254,8 @@ final class Unnesting {
           || guarded && calls.stream().anyMatch(it -> it.value().name().startsWith("percentile_"))
           || guarded && computed.stream().anyMatch(FailingRows::mayFailForAll)) {
         failures.add(trial(groups));
-        // Nothing moves below a limit, and a condition without columns is tested before any row.
-        Node fenced = new Node.Limit(right, Expr.Literal.of(DataType.BIGINT, 0), null);
-        right = new Node.Filter(fenced, List.of(Exprs.not(failures.getLast())));
+        // A condition without columns is tested before any row.
+        right = new Node.Filter(Node.fence(right), List.of(Exprs.not(failures.getLast())));
       }
       node = new Node.Join(JoinKind.LEFT, node, right, conditions);
       return failures.isEmpty()

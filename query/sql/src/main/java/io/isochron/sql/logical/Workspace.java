@@ -1,5 +1,6 @@
 package io.isochron.sql.logical;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.IsochronException;
@@ -149,7 +150,7 @@ public final class Workspace {
     Plan plan = plan(query.node(), query.values(), outer);
     List<Expr> arguments = List.copyOf(outer);
     return register(
-        plan, new Nested(query.node(), query.values().getFirst(), arguments, steps - before));
+        plan, outer, new Nested(query.node(), query.values().getFirst(), arguments, steps - before));
   }
 
   /** Whether a node has any row. */
@@ -159,21 +160,25 @@ public final class Workspace {
     Node first = new Node.Limit(node, null, Expr.Literal.of(DataType.BIGINT, 1));
     Plan plan = plan(first, List.of(Expr.Literal.TRUE), outer);
     List<Expr> arguments = List.copyOf(outer);
-    Expr found = register(plan, new Nested(node, null, arguments, steps - before));
+    Expr found = register(plan, outer, new Nested(node, null, arguments, steps - before));
     return new Expr.Not(new Expr.IsNull(found));
   }
 
-  private Expr register(Plan plan, Nested nested) {
+  private Expr register(Plan plan, List<Expr.Input> outer, Nested nested) {
     subqueries.put(plan, nested);
     order.add(nested);
-    return new Expr.Subquery(plan, nested.arguments());
+    return new Expr.Subquery(plan, volatility().arguments(outer, nested.node(), Stream.ofNullable(nested.value()).toList()));
+  }
+
+  public Volatility volatility() {
+    return new Volatility(this);
   }
 
   public boolean isCorrelated(Relation query) {
     return !Nodes.outerColumns(query.node(), query.values()).isEmpty();
   }
 
-  /** The source of a subquery, unless a rewrite has changed what its arguments are. */
+  /** The source of a subquery, unless it must run for each row or a rewrite has changed what its arguments are. */
   @Nullable Nested source(Expr.Subquery subquery) {
     Nested nested = subqueries.get(subquery.plan());
     return nested != null && nested.arguments().equals(subquery.arguments()) ? nested : null;
