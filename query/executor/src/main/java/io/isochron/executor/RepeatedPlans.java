@@ -75,7 +75,8 @@ final class RepeatedPlans {
           case Plan.Reorderable it -> visit(it.input());
           case Plan.Join it -> visit(List.of(it.condition()), it.left(), it.right());
           case Plan.SetOperation it -> visit(List.of(), it.left(), it.right());
-          case Plan.SystemView _, Plan.WorkTable _, Plan.Recursive _, Plan.Lateral _, Plan.Once _ -> false;
+          case Plan.SystemView _, Plan.WorkTable _, Plan.Recursive _, Plan.Lateral _, Plan.Once _ ->
+              false;
         };
     if (isStable
         && (plan instanceof Plan.Aggregate

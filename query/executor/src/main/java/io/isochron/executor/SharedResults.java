@@ -1,18 +1,18 @@
 package io.isochron.executor;
 
-import java.util.List;
 import io.isochron.core.error.IsochronException;
 import io.isochron.executor.exchange.Exchange;
 import io.isochron.executor.exchange.Parts;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.rows.RowErrors;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * The rows of a query's {@link RepeatedPlans} and of each {@link Plan.Once}, each computed at its first use and kept until the
- * query ends. Only the query's own thread calls it.
+ * The rows of a query's {@link RepeatedPlans} and of each {@link Plan.Once}, each computed at its
+ * first use and kept until the query ends. Only the query's own thread calls it.
  */
 final class SharedResults implements AutoCloseable {
   private Set<Plan> repeated;

@@ -41,7 +41,13 @@ public sealed interface Planned {
       List<DataType> parameterTypes,
       Map<Tables.Reference, Tables.Relation> resolved)
       implements Planned {
-    public Select(Plan plan, List<String> names, @Nullable PointRead pointRead, Map<Integer, Boolean> currentReads, List<DataType> parameterTypes, Map<Tables.Reference, Tables.Relation> resolved) {
+    public Select(
+        Plan plan,
+        List<String> names,
+        @Nullable PointRead pointRead,
+        Map<Integer, Boolean> currentReads,
+        List<DataType> parameterTypes,
+        Map<Tables.Reference, Tables.Relation> resolved) {
       this(plan, names, plan.types(), pointRead, currentReads, parameterTypes, resolved);
     }
 

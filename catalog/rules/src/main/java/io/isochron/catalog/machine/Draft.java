@@ -8,6 +8,7 @@ import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ClientSessions;
+import io.isochron.catalog.state.ClockReading;
 import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.Comment;
 import io.isochron.catalog.state.DeltaGaps;
@@ -283,11 +284,19 @@ final class Draft {
     decidedAt = index;
   }
 
-  /** Makes this entry the first of a stretch. */
-  void beginStretch(long term, boolean recovery) {
+  /**
+   * Makes this entry the first of a stretch. Members that all start from old disks use a term and
+   * an index again, and an entry without a time even gets the same stamp. Their clocks' scale is
+   * new.
+   */
+  void beginStretch(Entry entry, boolean recovery) {
+    ClockReading clocks = entry.clocks();
+    boolean untimed = entry.time().isBefore(stamp);
+    Instant mark = entryFormat >= 4 && untimed && clocks != null ? clocks.scale() : stamp;
     lineage =
         lineage.plus(
-            new Lineage.Stretch(term, index, stamp, before.index(), before.lastDelta(), recovery));
+            new Lineage.Stretch(
+                entry.term(), index, mark, before.index(), before.lastDelta(), recovery));
   }
 
   /** What this entry must keep data apart by. Before format 3, zones counted for nothing there. */

@@ -33,7 +33,7 @@ public final class Rules {
             labels);
     boolean recovery = entry.request() instanceof Request.Recover;
     if (entry.term() != 0 || recovery) {
-      draft.beginStretch(entry.term(), recovery);
+      draft.beginStretch(entry, recovery);
     }
     try {
       if (entry.request() instanceof Request.Submit submit) {

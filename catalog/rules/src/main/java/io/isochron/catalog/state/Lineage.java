@@ -34,7 +34,7 @@ public record Lineage(List<Stretch> stretches, @Since(3) DeltaGaps gaps) {
    * The entries of one term, or the one entry of a recovery.
    *
    * @param index that of its first entry. A recovery's is drawn at random, and so identifies it.
-   * @param stampedAt that entry's stamp
+   * @param stampedAt that entry's stamp, or if no clock gave that, when the clocks' scale began
    * @param afterIndex that of the state before it
    * @param afterDelta the last delta of that state
    */

@@ -1,14 +1,14 @@
 package io.isochron.catalog.machine;
 
-import io.isochron.catalog.state.ClockReading;
-import io.isochron.catalog.state.Lineage;
-import java.time.Duration;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ClockReading;
+import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.bytes.Codec;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -38,9 +38,11 @@ class LineageTest {
 
   private static Lineage startedAt(Instant time) {
     Request form = new Request.Bootstrap(new UUID(1, 1), List.of(Script.node("row-1")));
-    CatalogState disks = Rules.apply(CatalogState.UNFORMED, 1, Entry.untimed(form), Labels.NONE).state();
+    CatalogState disks =
+        Rules.apply(CatalogState.UNFORMED, 1, Entry.untimed(form), Labels.NONE).state();
     Entry reading =
-        Entry.untimed(new Request.ReadClocks()).with(new ClockReading(time, Duration.ZERO, 3, true));
+        Entry.untimed(new Request.ReadClocks())
+            .with(new ClockReading(time, Duration.ZERO, 3, true));
     return Rules.apply(disks, 3, reading.beginning(2), Labels.NONE).state().lineage();
   }
 

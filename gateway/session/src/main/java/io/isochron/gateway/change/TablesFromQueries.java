@@ -41,9 +41,16 @@ public final class TablesFromQueries {
               false);
     }
     TableName table = SearchPath.qualified(state, stored);
+    Planned.Select select = (Planned.Select) query.planned();
     List<ColumnDefinition> columns =
-        ViewDefinitions.columns(statement.columns(), (Planned.Select) query.planned()).stream()
-            .map(it -> new ColumnDefinition(it.name(), it.type(), false, DefaultDefinition.NONE))
+        ViewDefinitions.columns(statement.columns(), select).stream()
+            .map(
+                it ->
+                    new ColumnDefinition(
+                        it.name(),
+                        select.declaredTypes().get(it.id()),
+                        false,
+                        DefaultDefinition.NONE))
             .toList();
     Statement.CreateTable create =
         new Statement.CreateTable(

@@ -1,8 +1,5 @@
 package io.isochron.sql.bind;
 
-import io.isochron.executor.plan.Comparison;
-import java.util.function.Function;
-import io.isochron.sql.logical.Volatility;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.IsochronException;
@@ -10,18 +7,21 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.function.ArrayFunctions;
 import io.isochron.executor.function.Functions;
+import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Types;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.logical.Digits;
 import io.isochron.sql.logical.Relation;
+import io.isochron.sql.logical.Volatility;
 import io.isochron.sql.logical.Workspace;
 import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlBinaryOperator;
 import org.apache.calcite.sql.SqlCall;
@@ -149,10 +149,20 @@ final class ExprBinder {
     if (!Volatility.affects(value)) {
       return choice(choice, this::bind);
     }
-    return queries.workspace.volatility().sharing(
-        value,
-        shared -> choice(choice, when ->
-            new Predicates(this).compare(Comparison.EQUAL, shared.getFirst(), bind(((SqlCall) when).operand(1)))));
+    return queries
+        .workspace
+        .volatility()
+        .sharing(
+            value,
+            shared ->
+                choice(
+                    choice,
+                    when ->
+                        new Predicates(this)
+                            .compare(
+                                Comparison.EQUAL,
+                                shared.getFirst(),
+                                bind(((SqlCall) when).operand(1)))));
   }
 
   /** The parser makes each WHEN of a simple CASE an equality with a copy of its operand. */

@@ -1,6 +1,5 @@
 package io.isochron.sql.bind;
 
-import io.isochron.sql.logical.Volatility;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.core.error.IsochronException;
@@ -15,6 +14,7 @@ import io.isochron.sql.logical.Definition;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Nodes;
 import io.isochron.sql.logical.Relation;
+import io.isochron.sql.logical.Volatility;
 import io.isochron.sql.logical.Workspace;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,7 +1,5 @@
 package io.isochron.sql.bind;
 
-import java.util.function.Function;
-import io.isochron.sql.logical.Volatility;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.SqlState;
@@ -15,12 +13,14 @@ import io.isochron.executor.plan.Exprs;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Nodes;
 import io.isochron.sql.logical.Relation;
+import io.isochron.sql.logical.Volatility;
 import io.isochron.sql.logical.Workspace;
 import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -108,7 +108,8 @@ final class Predicates {
     Volatility volatility = workspace.volatility();
     Relation bound = binder.queries.bindTyped(call.operand(1), binder.scope);
     Relation query = workspace.isCorrelated(bound) ? bound : volatility.once(bound);
-    return volatility.sharing(values(call, 0), left -> form.apply(new Quantified(call, left, query)));
+    return volatility.sharing(
+        values(call, 0), left -> form.apply(new Quantified(call, left, query)));
   }
 
   private Expr overArray(SqlCall call) {
@@ -193,9 +194,11 @@ final class Predicates {
     Expr rest =
         binder.queries.binding.nested(
             () -> compare(comparison, left.subList(1, size), right.subList(1, size)));
-    return workspace.volatility().sharing(
-        List.of(workspace.again(left.getFirst()), workspace.again(right.getFirst())),
-        first -> ordered(comparison.holds(-1), first.getFirst(), first.getLast(), rest));
+    return workspace
+        .volatility()
+        .sharing(
+            List.of(workspace.again(left.getFirst()), workspace.again(right.getFirst())),
+            first -> ordered(comparison.holds(-1), first.getFirst(), first.getLast(), rest));
   }
 
   /** Written so that the first value gives a range of keys to scan. */
@@ -279,12 +282,17 @@ final class Predicates {
 
     Expr value() {
       Expr any =
-          Exprs.when(List.of(someTrue(), someUnknown()), List.of(Expr.Literal.TRUE, UNKNOWN), Expr.Literal.FALSE);
+          Exprs.when(
+              List.of(someTrue(), someUnknown()),
+              List.of(Expr.Literal.TRUE, UNKNOWN),
+              Expr.Literal.FALSE);
       return negated ? Exprs.not(any) : any;
     }
 
     Expr holds() {
-      return negated ? Exprs.and(List.of(Exprs.not(someTrue()), Exprs.not(someUnknown()))) : someTrue();
+      return negated
+          ? Exprs.and(List.of(Exprs.not(someTrue()), Exprs.not(someUnknown())))
+          : someTrue();
     }
 
     private Expr someTrue() {

@@ -1,6 +1,5 @@
 package io.isochron.sql.bind;
 
-import io.isochron.sql.logical.Volatility;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.Expr;
@@ -11,6 +10,7 @@ import io.isochron.executor.plan.Types;
 import io.isochron.sql.Tables;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Relation;
+import io.isochron.sql.logical.Volatility;
 import io.isochron.sql.logical.Workspace;
 import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayList;
@@ -218,7 +218,9 @@ final class QueryBinder {
       return relation;
     }
     Volatility volatility = query.binder.workspace.volatility();
-    return reader.mayRunAgainWithin(query.scope) ? volatility.once(relation) : volatility.fenced(relation);
+    return reader.mayRunAgainWithin(query.scope)
+        ? volatility.once(relation)
+        : volatility.fenced(relation);
   }
 
   /** The names with the first few replaced. */

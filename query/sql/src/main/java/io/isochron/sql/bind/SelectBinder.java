@@ -1,6 +1,5 @@
 package io.isochron.sql.bind;
 
-import io.isochron.sql.VolatileFunction;
 import io.isochron.core.error.SqlState;
 import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.Comparison;
@@ -10,6 +9,7 @@ import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.SortKey;
 import io.isochron.executor.plan.Types;
 import io.isochron.executor.plan.WindowCall;
+import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.bind.FromBinder.From;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.logical.Definition;

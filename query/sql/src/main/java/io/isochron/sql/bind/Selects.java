@@ -1,6 +1,5 @@
 package io.isochron.sql.bind;
 
-import io.isochron.sql.logical.Digits;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
@@ -15,6 +14,7 @@ import io.isochron.sql.PointRead;
 import io.isochron.sql.SessionFunction;
 import io.isochron.sql.Tables;
 import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.logical.Digits;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayList;

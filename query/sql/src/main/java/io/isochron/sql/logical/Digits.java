@@ -1,14 +1,14 @@
 package io.isochron.sql.logical;
 
 import io.isochron.core.schema.DataType;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import io.isochron.core.schema.Decimals;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Plan;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -51,7 +51,7 @@ public final class Digits {
           // A number has just the digits that it needs, unless it has been given a type.
           case Expr.Literal literal ->
               literal.value() == null
- || literal.type().kind() != DataType.Kind.DECIMAL
+                  || literal.type().kind() != DataType.Kind.DECIMAL
                   || !literal.equals(
                       Expr.Literal.decimal(Decimals.get(literal.type(), literal.toVector(), 0)));
           case Expr.Subquery subquery -> {

@@ -65,7 +65,12 @@ public final class Laterals {
     Node matching = Node.filter(right, conditions);
     List<Expr.Input> outer = Nodes.outerColumns(matching, List.of());
     Plan plan = workspace.plan(matching, List.copyOf(columns), outer);
-    return new Node.Lateral(left, plan, workspace.volatility().arguments(outer, matching, List.of()), kind == JoinKind.LEFT, columns);
+    return new Node.Lateral(
+        left,
+        plan,
+        workspace.volatility().arguments(outer, matching, List.of()),
+        kind == JoinKind.LEFT,
+        columns);
   }
 
   private @Nullable Node asJoin(Node right, List<Expr> given) {

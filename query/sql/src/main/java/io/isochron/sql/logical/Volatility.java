@@ -83,7 +83,8 @@ public record Volatility(Workspace workspace) {
     Map<Expr, Expr> computed = new HashMap<>();
     List<Expr> named = new ArrayList<>();
     for (Expr operand : operands) {
-      named.add(VolatileFunction.isCalledBy(operand) ? workspace.newColumn(operand.type()) : operand);
+      named.add(
+          VolatileFunction.isCalledBy(operand) ? workspace.newColumn(operand.type()) : operand);
       computed.put(named.getLast(), operand);
     }
     Expr subquery =

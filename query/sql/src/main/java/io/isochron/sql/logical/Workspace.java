@@ -1,6 +1,5 @@
 package io.isochron.sql.logical;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.IsochronException;
@@ -150,7 +149,9 @@ public final class Workspace {
     Plan plan = plan(query.node(), query.values(), outer);
     List<Expr> arguments = List.copyOf(outer);
     return register(
-        plan, outer, new Nested(query.node(), query.values().getFirst(), arguments, steps - before));
+        plan,
+        outer,
+        new Nested(query.node(), query.values().getFirst(), arguments, steps - before));
   }
 
   /** Whether a node has any row. */
@@ -167,7 +168,13 @@ public final class Workspace {
   private Expr register(Plan plan, List<Expr.Input> outer, Nested nested) {
     subqueries.put(plan, nested);
     order.add(nested);
-    return new Expr.Subquery(plan, volatility().arguments(outer, nested.node(), Stream.ofNullable(nested.value()).toList()));
+    return new Expr.Subquery(
+        plan,
+        volatility()
+            .arguments(
+                outer,
+                nested.node(),
+                nested.value() == null ? List.of() : List.of(nested.value())));
   }
 
   public Volatility volatility() {
@@ -178,7 +185,10 @@ public final class Workspace {
     return !Nodes.outerColumns(query.node(), query.values()).isEmpty();
   }
 
-  /** The source of a subquery, unless it must run for each row or a rewrite has changed what its arguments are. */
+  /**
+   * The source of a subquery, unless it must run for each row or a rewrite has changed what its
+   * arguments are.
+   */
   @Nullable Nested source(Expr.Subquery subquery) {
     Nested nested = subqueries.get(subquery.plan());
     return nested != null && nested.arguments().equals(subquery.arguments()) ? nested : null;
