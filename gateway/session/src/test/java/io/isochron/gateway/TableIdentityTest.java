@@ -76,11 +76,24 @@ class TableIdentityTest extends WithUsers {
     assertThat(two.rows()).isEqualTo("1,a,60;2,b,20");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ALTER TABLE # ALTER id TYPE TEXT;"})
+  void aUsingThatComputesValuesIsAChangeOfRows(String first) throws SQLException {
+    String seen = one.run("BEGIN; SELECT n FROM # WHERE id = 1");
+    two.run("UPDATE # SET n = n + 50 WHERE id = 1");
+    one.refuses(SqlState.ROLLED_BACK, first + "ALTER TABLE # ALTER n TYPE BIGINT USING " + seen);
+    one.run("ROLLBACK");
+    assertThat(two.rows()).isEqualTo("1,a,60;2,b,20");
+  }
+
   @Test
   void aMigrationRebuildsATableThatHasChangedSinceItsFirstRead() throws SQLException {
     one.run("BEGIN; SELECT read_delta()");
     two.run("UPDATE # SET n = n + 50 WHERE id = 1");
-    one.run(REBUILD + "; ALTER TABLE # ALTER id TYPE TEXT; CREATE VIEW #_v AS TABLE #; COMMIT");
+    one.run(
+        REBUILD
+            + "; ALTER TABLE # ALTER id TYPE TEXT USING id::text;"
+            + " CREATE VIEW #_v AS TABLE #; COMMIT");
     assertThat(two.rows()).isEqualTo("1,a,60.0;2,b,20.0");
   }
 

@@ -81,7 +81,27 @@ public final class NameLocks {
         Profiles.otherUser(it.change()).ifPresent(other -> needed.add(USER, other, ALTER));
       }
       case Command.AlterUser it -> needed.add(USER, it.name(), ALTER);
-      default -> {}
+      case Command.AlterSequence _,
+          Command.ChangeColumns _,
+          Command.ChangeConstraints _,
+          Command.ChangeType _,
+          Command.CreateIndex _,
+          Command.CreateSchema _,
+          Command.CreateSequence _,
+          Command.CreateTable _,
+          Command.CreateTag _,
+          Command.CreateUser _,
+          Command.CreateView _,
+          Command.DropIndexes _,
+          Command.DropSchema _,
+          Command.DropSequences _,
+          Command.DropTable _,
+          Command.DropTag _,
+          Command.DropUsers _,
+          Command.DropViews _,
+          Command.RaiseFloor _,
+          Command.RebuildTable _,
+          Command.RenameTable _ -> {}
     }
     return needed.locks;
   }

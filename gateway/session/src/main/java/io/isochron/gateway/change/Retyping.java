@@ -17,6 +17,7 @@ import io.isochron.core.schema.KeyCodec;
 import io.isochron.core.schema.Schema;
 import io.isochron.core.schema.Widening;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.Types;
@@ -132,6 +133,10 @@ final class Retyping {
     if (isIdentity() && !Types.isInteger(type.kind())) {
       throw SqlState.INVALID_PARAMETER.error(
           "identity column type must be smallint, integer, or bigint");
+    }
+    if (!ExprTrees.walk(given).allMatch(it -> it instanceof Expr.Cast || it.equals(stored))) {
+      // The old values go, and the new ones may come from what the transaction has read.
+      session.definitions().lockToDrop(List.of(held.table()), session.definitions().known());
     }
     String byDefault = convertedDefault(type);
     boolean isCast = isPlainCast(value, stored);
