@@ -68,6 +68,10 @@ record OwnUsers(PostgresServer postgres, ClickHouseServer clickHouse, TarantoolS
                     .containsExactlyInAnyOrderElementsOf(expected));
   }
 
+  void awaitRowsInPostgres(List<String> expected, String function, long delta, String column) {
+    assertThat(once(() -> inPostgres(function, delta, column))).isEqualTo(expected);
+  }
+
   void assertRefused(String table, long delta, String column) {
     for (Callable<List<String>> read : reads(table, delta, List.of(column)).values()) {
       assertThatThrownBy(read::call).hasMessageFindingMatch("has not applied|throwIf");

@@ -195,6 +195,34 @@ class RealEnginesTest extends OnCluster {
   }
 
   @Test
+  void aViewHasAColumnThatWasAddedBeforeItsTableCameToTheServer() throws SQLException {
+    first.run(
+        "CREATE TABLE late (id INT PRIMARY KEY) WITH (engines = 'row,column', shards = 1)",
+        "INSERT INTO late VALUES (1), (2)",
+        "ALTER TABLE late ADD tax INT DEFAULT 7",
+        "ALTER TABLE late SET (engines = '" + String.join(",", ENGINES) + "')");
+    assertThat(rowsOfEach("SELECT tax FROM late")).containsExactly("7", "7");
+    long delta = first.commit("UPDATE late SET tax = 19 WHERE id = 1");
+    new OwnUsers(postgres, clickHouse, tarantool)
+        .awaitRows(List.of("1,19", "2,7"), "late", delta, "id", "tax");
+  }
+
+  @Test
+  void tablesWhoseNamesPostgresCutsAlikeHaveFunctionsOfTheirOwn() throws SQLException {
+    String schema = "s".repeat(62);
+    first.run("CREATE SCHEMA " + schema);
+    for (String name : List.of("one", "two")) {
+      first.run("CREATE TABLE %s.%s (id TEXT PRIMARY KEY)".formatted(schema, name) + IN_THEM);
+    }
+    for (String name : List.of("one", "two")) {
+      long delta = first.commit("INSERT INTO %s.%s VALUES ('%2$s')".formatted(schema, name));
+      long id = first.number("SELECT table_id FROM sys.tables WHERE last_delta = " + delta);
+      new OwnUsers(postgres, clickHouse, tarantool)
+          .awaitRowsInPostgres(List.of(name), "sys_table_" + id, delta, "id");
+    }
+  }
+
+  @Test
   void eachServersOwnUsersReadATableAtAnyDeltaThatItHolds() throws SQLException {
     OwnUsers users = new OwnUsers(postgres, clickHouse, tarantool);
     first.run(

@@ -3,6 +3,7 @@ package io.isochron.engine.clickhouse;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -102,11 +103,15 @@ final class Block {
       for (int i = 0; i < vectors.length; i++) {
         String name = in.readString();
         if (!in.readString().equals(types.get(i).name())) {
-          throw SqlState.DAMAGED.error("its server has changed the type of the column " + name);
+          throw retyped(name);
         }
         types.get(i).read(in, rows, vectors[i]);
       }
     }
     return vectors;
+  }
+
+  static IsochronException retyped(String column) {
+    return SqlState.DAMAGED.error("its server has changed the type of the column " + column);
   }
 }

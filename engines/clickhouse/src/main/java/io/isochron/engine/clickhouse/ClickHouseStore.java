@@ -57,6 +57,9 @@ final class ClickHouseStore implements Store {
   /** What the server has, unless it has lost something. */
   private volatile Head head;
 
+  /** The columns that were last given to {@link Table#retype}, which the head may yet lack. */
+  private volatile List<Block.Column> widened = List.of();
+
   // Used by one purge at a time.
   private @Nullable Pages purging;
   private int mergesLeft;
@@ -83,7 +86,22 @@ final class ClickHouseStore implements Store {
 
   @Override
   public Mark mark() {
-    return table.head().mark();
+    Head found = table.head();
+    requireTypes(found.layout());
+    return found.mark();
+  }
+
+  /** For a request whose reply does not show the types of the columns that it rests on. */
+  private void requireTypes(Layout layout) {
+    List<String> present = table.definitions();
+    for (Block.Column column : Table.columns(layout)) {
+      if (!present.contains(column.definition())
+          && widened.stream()
+              .noneMatch(
+                  it -> it.name().equals(column.name()) && present.contains(it.definition()))) {
+        throw Block.retyped(column.name());
+      }
+    }
   }
 
   @Override
@@ -125,6 +143,7 @@ final class ClickHouseStore implements Store {
       table.widen(wider.values().subList(layout.values().size(), wider.values().size()));
     }
     if (!wider.fields().subList(0, layout.fields().size()).equals(layout.fields())) {
+      widened = Table.columns(wider);
       table.retype(layout, wider);
       insert(new Rows(wider), last -> last.with(wider)); // Reads fail until the head has the types.
     }
@@ -296,7 +315,7 @@ final class ClickHouseStore implements Store {
   @Override
   public Aggregation.@Nullable Totals aggregate(Mark needed, long delta, Aggregation wanted) {
     GroupQuery query = new GroupQuery(table, head, wanted);
-    return query.isSafe() ? query.run(needed, delta) : null;
+    return query.isSafe() ? query.run(needed, delta, this::requireTypes) : null;
   }
 
   /**

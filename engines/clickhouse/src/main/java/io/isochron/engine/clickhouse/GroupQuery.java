@@ -15,6 +15,7 @@ import io.isochron.engine.server.Mark;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,7 +35,8 @@ record GroupQuery(Table table, Head head, Aggregation wanted) {
             .noneMatch(it -> it.summed() && type(it.column()).holdsBytes());
   }
 
-  Aggregation.Totals run(Mark needed, long delta) {
+  /** Sums come as text, so {@code checkTypes} is given the layout that they must rest on. */
+  Aggregation.Totals run(Mark needed, long delta, Consumer<Layout> checkTypes) {
     List<Column> keys = wanted.keys().stream().map(this::key).toList();
     List<Column> columns =
         new ArrayList<>(
@@ -69,6 +71,7 @@ record GroupQuery(Table table, Head head, Aggregation wanted) {
                 Table.HEADS + Aggregation.MOST_GROUPS + 1);
     Table.Answer answer = table.ask(columns, "head >= 0", source, Http.LONG);
     answer.head().mark().require(needed);
+    checkTypes.accept(answer.head().layout());
 
     List<Vector> found = answer.columns().subList(Table.OF_HEADS, columns.size());
     List<LongVector> counts = new ArrayList<>();

@@ -54,14 +54,8 @@ final class Http implements AutoCloseable {
   /** Smaller requests all go through the first client, whose connections thus stay open. */
   private static final int LARGE_BYTES = 1 << 20;
 
-  /**
-   * The server keeps its reply until the statement has ended, so that an error shows in the status.
-   * No limit in the user's profile may cut an answer short without one.
-   */
-  private static final String SETTINGS =
-      "wait_end_of_query=1&buffer_size=67108864&max_threads=1&read_overflow_mode=throw"
-          + "&result_overflow_mode=throw&timeout_overflow_mode=throw&sort_overflow_mode=throw"
-          + "&group_by_overflow_mode=throw&set_overflow_mode=throw";
+  /** The server keeps its reply until the statement has ended, so an error shows in the status. */
+  private static final String SETTINGS = "wait_end_of_query=1&buffer_size=67108864&max_threads=1";
 
   /** Each of these is turned off, in a server that has it. */
   private static final List<String> UNWANTED =
@@ -70,6 +64,7 @@ final class Http implements AutoCloseable {
           "use_query_cache",
           "optimize_on_insert",
           "enable_optimize_predicate_expression",
+          "extremes",
           "limit",
           "offset");
 
@@ -126,8 +121,13 @@ final class Http implements AutoCloseable {
 
   /** The first field of each row of an answer, if those are plain words. */
   List<String> firstFields(String sql) {
+    return rows(sql).stream().map(List::getFirst).toList();
+  }
+
+  /** The same for all fields. */
+  List<List<String>> rows(String sql) {
     byte[] reply = read(settings(), text(sql + " FORMAT TSV"), BRIEF);
-    return new String(reply, UTF_8).lines().map(line -> line.split("\t", 2)[0]).toList();
+    return new String(reply, UTF_8).lines().map(line -> List.of(line.split("\t", -1))).toList();
   }
 
   void execute(String sql) {
@@ -160,20 +160,23 @@ final class Http implements AutoCloseable {
     send(writes, settings() + query, Block.body(List.of(blocks)), LONG);
   }
 
+  /** No limit in the user's profile may cut an answer short, whichever ones this server has. */
   private String settings() {
     String known = settings;
     if (known == null) {
       String sql =
-          UNWANTED.stream()
-              .map(Sql::literal)
-              .collect(
-                  Collectors.joining(
-                      ", ", "SELECT name FROM system.settings WHERE name IN (", ") FORMAT Native"));
-      byte[] reply = read(SETTINGS, text(sql), BRIEF);
-      known =
-          texts(Block.read(reply, List.of(WireType.STRING))).stream()
-              .map(name -> "&" + name + "=0")
-              .collect(Collectors.joining("", SETTINGS, ""));
+          """
+          SELECT arrayStringConcat(groupArray(concat('&', name, if(name IN (%1$s), '=0', '=throw'))))
+          FROM system.settings WHERE name IN (%1$s) OR name LIKE '%%overflow_mode%%' FORMAT Native
+          """
+              .formatted(UNWANTED.stream().map(Sql::literal).collect(Collectors.joining(", ")));
+      byte[] reply = read(SETTINGS + "&read_overflow_mode=throw", text(sql), BRIEF);
+      String forced = String.join("", texts(Block.read(reply, List.of(WireType.STRING))));
+      if (forced.isEmpty()) {
+        throw SqlState.NODE_UNREACHABLE.error(
+            server + ": its user's profile hides rows of every answer; remove its offset");
+      }
+      known = SETTINGS + forced;
       settings = known;
     }
     return known;

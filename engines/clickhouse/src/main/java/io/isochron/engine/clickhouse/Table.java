@@ -120,6 +120,13 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
     }
   }
 
+  /** Its columns in the server, each as {@link Column#definition} gives it. */
+  List<String> definitions() {
+    return http.rows("DESCRIBE TABLE " + name).stream()
+        .map(it -> it.get(0) + " " + it.get(1))
+        .toList();
+  }
+
   /** Whether its parts still have rows that take back changes up to a delta. */
   boolean keepsCancelled(long delta) {
     String sql =

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
+import io.isochron.engine.Aggregation;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
@@ -337,5 +342,38 @@ abstract class ClickHouseContract extends ServerContract {
           });
     }
     return found;
+  }
+
+  @Test
+  void aRetypedColumnIsNotSummedAndFailsTheIdleCheck() {
+    Column key = NumberedRows.SCHEMA.keyColumns().getFirst();
+    Column cents =
+        new Column(ColumnIds.of(1, false), "cents", DataType.decimal(12, 2), false, null);
+    Batch row =
+        new Batch(1, new int[] {ColumnIds.KEY}, new Vector[] {NumberedRows.keys(1)})
+            .with(ColumnIds.OP, LongVector.filled(ColumnIds.UPSERT, 1))
+            .with(cents.id(), LongVector.filled(1250, 1));
+    Aggregation sum =
+        new Aggregation(List.of(), List.of(new Aggregation.Measure(cents.id(), true)));
+    for (Consumer<Copy> request :
+        List.<Consumer<Copy>>of(it -> it.aggregate(1, sum), Copy::verify)) {
+      for (Column changed : List.of(cents, key)) {
+        withEngine(
+            (engine, namespace) -> {
+              try (Copy copy = engine.open(ID)) {
+                copy.apply(
+                    1,
+                    new Schema(List.of(key, cents), List.of(key.id())),
+                    BatchCursor.of(List.of(row)));
+                request.accept(copy);
+                server()
+                    .run(
+                        "ALTER TABLE %s MODIFY COLUMN c%d Nullable(Decimal(12, 0))"
+                            .formatted(copies(namespace).getFirst(), changed.id()));
+                assertDamaged(() -> request.accept(copy));
+              }
+            });
+      }
+    }
   }
 }

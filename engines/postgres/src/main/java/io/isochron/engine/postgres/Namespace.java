@@ -6,9 +6,12 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Locks;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.server.Generation;
+import io.isochron.engine.server.Layout;
 import io.isochron.engine.server.Server;
 import io.isochron.engine.server.Store;
 import io.isochron.engine.server.Views;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
@@ -143,6 +146,13 @@ final class Namespace implements Server {
                   "INSERT INTO " + table + " VALUES (true, ?) ON CONFLICT DO NOTHING", next)
               == 1;
         });
+  }
+
+  @Override
+  public String nameAsRead(String view) {
+    CharBuffer name = CharBuffer.wrap(view);
+    UTF_8.newEncoder().encode(name, ByteBuffer.allocate(Layout.MOST_NAME_BYTES), true);
+    return name.flip().toString();
   }
 
   @Override

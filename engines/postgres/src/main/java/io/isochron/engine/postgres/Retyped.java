@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 
 /**
  * A query for the columns of a copy whose types have been changed by hand. Their bytes would be
- * misread, or their values have been rounded.
+ * misread, their values have been rounded, or they sort in another order.
  */
 record Retyped(String query) {
   /** Names go into the statement in hexadecimal, since COPY takes no parameters. */
@@ -37,7 +37,8 @@ record Retyped(String query) {
         """
         SELECT attname::text FROM pg_attribute
         WHERE attrelid IN ('%s'::regclass, '%s'::regclass) AND attnum > 0
-          AND format_type(atttypid, atttypmod)
+          AND CASE WHEN attcollation IN (0, 'pg_catalog."C"'::regcollation::oid)
+              THEN format_type(atttypid, atttypmod) ELSE '' END
             <> '{%s}'::jsonb ->> encode(convert_to(attname::text, 'UTF8'), 'hex')
         """
             .formatted(tables.current(), tables.history(), made));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
@@ -213,6 +214,27 @@ class PostgresContractTest extends ServerContract {
           .isInstanceOf(IsochronException.class);
       assertThatThrownBy(() -> engine.open(new CopyId(1, 0)))
           .hasMessageContaining("changed the type");
+    }
+  }
+
+  @Test
+  void aKeyThatIsGivenAnotherCollationIsNotReadInThatOrder() {
+    String namespace = "isochron_collated";
+    Column key = new Column(ColumnIds.of(0, true), "code", DataType.TEXT, true, null);
+    Schema schema = new Schema(List.of(key), List.of(key.id()));
+    BytesVector keys = schema.keyCodec().encode(BytesVector.of(new byte[] {'a'}));
+    Batch row =
+        new Batch(1, new int[] {ColumnIds.KEY}, new Vector[] {keys})
+            .with(ColumnIds.OP, LongVector.filled(ColumnIds.UPSERT, 1));
+    try (Engine engine =
+            new ServerEngine(
+                plugin().client(ServerUrl.parse(url()), namespace), new SimDisk(0).mount());
+        Copy copy = engine.open(new CopyId(1, 0))) {
+      copy.apply(1, schema, BatchCursor.of(List.of(row)));
+      assertThat(copy.lookup(1, keys).getFirst().exists()).isTrue();
+      forTables(
+          namespace, "(current|history)", "ALTER TABLE " + namespace + ".%I ALTER code TYPE text");
+      assertThatThrownBy(() -> copy.lookup(1, keys)).isInstanceOf(IsochronException.class);
     }
   }
 

@@ -39,7 +39,9 @@ public record Layout(List<Field> keys, List<Field> values, int[] restIds) {
   /** Even at their widest, this many columns fit in the 8 kB that PostgreSQL allows a row. */
   private static final int MOST_TYPED = 200;
 
-  private static final int MOST_NAME_BYTES = 63;
+  /** PostgreSQL cuts a longer name. */
+  public static final int MOST_NAME_BYTES = 63;
+
   private static final Set<String> RESERVED =
       Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
 

@@ -159,6 +159,11 @@ final class LeasedServer implements Server {
     current().setNote(number);
   }
 
+  @Override
+  public String nameAsRead(String view) {
+    return clients.getLast().nameAsRead(view);
+  }
+
   /** None in a namespace that another has taken. */
   @Override
   public Optional<Views> views() {

@@ -60,6 +60,11 @@ public interface Server extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** The name that the server takes a view's to be, since it may cut a long one. */
+  default String nameAsRead(String view) {
+    return view;
+  }
+
   @Override
   void close();
 }

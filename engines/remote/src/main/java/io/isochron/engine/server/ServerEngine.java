@@ -168,6 +168,11 @@ public final class ServerEngine implements Engine {
     return ((ServerCopy) copy).part(needed);
   }
 
+  /** As {@link Server#nameAsRead}. */
+  public String nameAsRead(String view) {
+    return server.nameAsRead(view);
+  }
+
   /** Shows just these tables to the server's own users. It costs nothing unless they differ. */
   public void publish(List<TableView> tables) {
     publisher.publish(tables);

@@ -252,11 +252,23 @@ function reads.views(prefix)
   return space and space:pairs():map(function(view) return view[2] end):totable() or {}
 end
 
+-- Whether a client's call of this name reaches a Lua function, which a stored one would hide.
+local function is_global(name)
+  local found = _G
+  for part in name:gmatch('[^.:]+') do
+    local has, value = pcall(function() return found[part] end)
+    if not has or value == nil then return false end
+    found = value
+  end
+  local meta = getmetatable(found)
+  return type(found) == 'function' or type(meta) == 'table' and meta.__call ~= nil
+end
+
 -- A function reads its definition from there, and so stays: only its grantor may take a grant back.
 -- Names go into its body in hexadecimal, so that none is ever read as Lua.
 function writes.define(prefix, id, stamp, name, definition, body)
   local old = box.space._vfunc.index.name:get(name)
-  if old and old[17] ~= prefix then
+  if old and old[17] ~= prefix or not old and is_global(name) then
     error(('it has another function "%s"; drop that'):format(name), 0)
   elseif not old then
     body = ("function(...) return (function(VIEWS, NAME)\n%s\nend)(('%s'):fromhex(), ('%s'):fromhex())(...) end")

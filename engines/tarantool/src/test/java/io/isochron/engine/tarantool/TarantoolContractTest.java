@@ -14,6 +14,7 @@ import io.isochron.engine.server.Server;
 import io.isochron.engine.server.ServerEngine;
 import io.isochron.engine.server.ServerProvider;
 import io.isochron.engine.server.ServerUrl;
+import io.isochron.engine.server.TableView;
 import io.isochron.testkit.engine.NumberedRows;
 import io.isochron.testkit.engine.ServerContract;
 import io.isochron.testkit.engine.Showcase;
@@ -223,6 +224,33 @@ class TarantoolContractTest extends ServerContract {
       assertThat(shown(2)).containsExactlyInAnyOrder("full -7 " + values, " -7 " + values);
       table.checkRefusals(TarantoolContractTest::shown, () -> backUp("isochron_shown_t1"));
     }
+  }
+
+  @Test
+  void aTablesFunctionNeverHidesOneOfTheApplications() {
+    server.run("rawset(_G, 'fares', function() end) rawset(_G, 'shop', {fares = function() end})");
+    List<String> names = List.of("fares", "shop.fares", "shop:fares", "shop.lanes");
+    try (ServerEngine engine = new ServerEngine(client(url(), "hiding"), new SimDisk(0).mount())) {
+      engine.publish(
+          names.stream()
+              .map(
+                  it ->
+                      new TableView(
+                          names.indexOf(it),
+                          it,
+                          NumberedRows.SCHEMA,
+                          List.of(),
+                          List.of(),
+                          List.of()))
+              .toList());
+    }
+    assertThat(names)
+        .filteredOn(
+            it ->
+                server
+                    .run("return tostring(box.schema.func.exists('" + it + "'))")
+                    .contains("true"))
+        .containsExactly("shop.lanes");
   }
 
   private static List<String> shown(long delta) {

@@ -2,7 +2,9 @@ package io.isochron.host.copy;
 
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.disk.BlockWriter;
 import io.isochron.core.disk.Disk;
@@ -16,6 +18,7 @@ import io.isochron.engine.Engine;
 import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;
 import io.isochron.nodeapi.HealthCalls;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -183,13 +186,26 @@ public final class Rebuilds {
     BiFunction<BatchCursor, PeerVersions.Lane, Copy> restore =
         (versions, lane) ->
             scheduler.call(lane.pool(), () -> engine.restore(id, snapshot, versions));
+    // An engine would take a column that is newer than the snapshot's schema for a dropped one.
+    int[] known = table.withColumnsUpTo(snapshot.delta()).everyValueId();
     boolean isEmpty = snapshot.delta() == 0;
     try (BatchCursor own = isEmpty ? BatchCursor.of(List.of()) : seeds.versions(id, snapshot)) {
       if (own != null) {
-        return sources.inLane(isEmpty, lane -> restore.apply(own, lane));
+        return sources.inLane(
+            isEmpty, lane -> restore.apply(own.map(it -> withOnly(known, it)), lane));
       }
     }
-    Scan scan = Scan.history(snapshot.historyFloor(), snapshot.delta(), table.everyValueId());
+    Scan scan = Scan.history(snapshot.historyFloor(), snapshot.delta(), known);
     return sources.scan(id, scan, disputed, suppliers, PeerVersions.SOURCE_WAIT, restore);
+  }
+
+  private static Batch withOnly(int[] values, Batch versions) {
+    Batch kept = versions;
+    for (int id : versions.ids()) {
+      if (id >= ColumnIds.FIRST_VALUE && Arrays.binarySearch(values, id) < 0) {
+        kept = kept.without(id);
+      }
+    }
+    return kept;
   }
 }

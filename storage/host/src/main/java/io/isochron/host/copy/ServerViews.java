@@ -12,7 +12,10 @@ import io.isochron.engine.server.ServerEngine;
 import io.isochron.engine.server.TableView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Tells a server's own users which deltas its copies can answer. Only the catalog knows that: a
@@ -45,17 +48,29 @@ public final class ServerViews {
   private void publish() {
     long began = context.scheduler().nanoTime();
     CatalogState state = context.catalog().state();
+    List<Table> living =
+        state.tables().values().stream().filter(it -> it.existsAt(state.lastDelta())).toList();
+    Function<Table, String> names = names(living);
     engine.publish(
-        state.tables().values().stream()
-            .filter(table -> table.existsAt(state.lastDelta()))
+        living.stream()
             .filter(table -> table.shards().stream().anyMatch(context::isPlacedHere))
-            .map(table -> viewOf(table, state))
+            .map(table -> viewOf(table, names.apply(table), state))
             .toList());
     long rest = REST_A_UNIT_OF_WORK * (context.scheduler().nanoTime() - began);
     context.scheduler().sleep(Duration.ofNanos(Math.min(rest, LONGEST_REST.toNanos())));
   }
 
-  private TableView viewOf(Table table, CatalogState state) {
+  /** A name that the server takes for those of several tables is given to none of them. */
+  private Function<Table, String> names(List<Table> living) {
+    Map<String, Boolean> shared = new HashMap<>();
+    living.forEach(it -> shared.merge(engine.nameAsRead(it.name()), false, (_, _) -> true));
+    return it ->
+        shared.getOrDefault(engine.nameAsRead(it.name()), false)
+            ? "sys_table_" + it.id()
+            : it.name();
+  }
+
+  private TableView viewOf(Table table, String name, CatalogState state) {
     long last = state.lastDelta();
     List<TableView.Part> parts = new ArrayList<>();
     for (int number = 0; number < table.shards().size(); number++) {
@@ -63,7 +78,7 @@ public final class ServerViews {
       if (context.isPlacedHere(shard)) {
         try (CopyHandle handle = copies.tryAcquire(new CopyId(table.id(), number))) {
           if (handle == null) {
-            return view(table, state, List.of(), List.of());
+            return view(table, name, state, List.of(), List.of());
           }
           Copy copy = handle.copy();
           long applied = Math.min(copy.applied(), shard.lastChange());
@@ -73,7 +88,7 @@ public final class ServerViews {
       }
     }
     long first = Math.max(table.createdAt(), table.history().oldestHot());
-    return view(table, state, readable(state.gaps(), first, last), parts);
+    return view(table, name, state, readable(state.gaps(), first, last), parts);
   }
 
   /** The last delta at which a copy is sure to have every change of its shard. */
@@ -104,13 +119,8 @@ public final class ServerViews {
   }
 
   private static TableView view(
-      Table table, CatalogState state, List<Long> deltas, List<TableView.Part> parts) {
+      Table table, String name, CatalogState state, List<Long> deltas, List<TableView.Part> parts) {
     return new TableView(
-        table.id(),
-        table.name(),
-        table.schema(),
-        table.backfillsAt(state.lastDelta()),
-        deltas,
-        parts);
+        table.id(), name, table.schema(), table.backfillsAt(state.lastDelta()), deltas, parts);
   }
 }

@@ -150,4 +150,20 @@ public final class ClickHouseServer extends RealServer {
       throw new UncheckedIOException(e);
     }
   }
+
+  /** Restarts the embedded build with some settings, as XML, in its user's profile. */
+  public void restartWithProfile(String settings) throws IOException {
+    kill();
+    Files.writeString(
+        folder.resolve("config.xml"),
+        """
+        <clickhouse>
+          <users_config>config.xml</users_config>
+          <profiles><default>%s</default></profiles>
+          <users><default><password/><profile>default</profile></default></users>
+        </clickhouse>
+        """
+            .formatted(settings));
+    start();
+  }
 }
