@@ -1,7 +1,7 @@
 # What format 3 promises, and how it was checked
 
 A model that wrote none of the product listed these from the documents of commit e2aff47f, without reading the code. The earlier promises are in
-[format 1](promises-of-format-1.md) and [format 2](promises-of-format-2.md). The recorder and its rules are not in the repository.
+[format 1](promises-of-format-1.md) and [format 2](promises-of-format-2.md). [The full list](all-promises-of-format-3.md) has every promise with its source. The recorder and its rules are not in the repository.
 
 ## Method
 
