@@ -8,7 +8,7 @@ was created during a load got the rest of its rows.
 **Cause.** The fingerprint had the typed name, and each part resolved that name anew.
 
 **Fix.** The name is resolved once (`Target`). Parts give the schema too, and the fingerprint has `table_origin()`. An older fingerprint passes only
-if its delta lists the table's present name, which cannot show a swap.
+if its delta lists the table's present name, and the table had that name then.
 
 **Test.** `LoadingTest.aLabelPassesOnlyForTheTableThatItLoaded` and `aLoadStaysWithItsTableWhenItsNameComesToMeanAnother`.
 

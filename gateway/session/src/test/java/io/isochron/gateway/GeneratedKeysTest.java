@@ -31,6 +31,15 @@ class GeneratedKeysTest extends GatewayTest {
   }
 
   @Test
+  void soIsAPartThatBringsAKeyWhichWasDrawnBeforeTheWriteWasShared() throws SQLException {
+    for (String drawn : List.of(DRAWN, DRAWN.replace("UPSERT", "INSERT"))) {
+      var _ = begin();
+      part(one.run("ROLLBACK; BEGIN; " + drawn + "; SELECT write_id()"), 0).run(GIVEN);
+      one.refuses(SqlState.UNIQUE_VIOLATION, "COMMIT");
+    }
+  }
+
+  @Test
   void twoPartsThatDrawOneNumberAreRefused() throws SQLException {
     String write = begin();
     part(write, 0).run(DRAWN);

@@ -98,6 +98,25 @@ class LoadingTest extends OnCluster {
   }
 
   @Test
+  void soDoesOneWhoseFingerprintHasOnlyTheTablesName(@TempDir Path folder) throws Exception {
+    Path file = Files.writeString(folder.resolve("tolls.csv"), "1,10\n");
+    Callable<Long> repeat =
+        () ->
+            Loader.load(
+                cluster.connection(), Load.of("toll", List.of(file)).labelled("toll"), _ -> {});
+    first.run(
+        "CREATE TABLE toll (zone INT PRIMARY KEY, rate INT) WITH (shards = 2)",
+        "CREATE TABLE next_toll (zone INT PRIMARY KEY, rate INT) WITH (shards = 2)");
+    // As the release of format 3 loads that file.
+    long delta =
+        first.commit(
+            "SET LOCAL label = 'toll'; SET LOCAL fingerprint = '49ccf08eb0c20265b23e2ab672bc1f37'; INSERT INTO toll VALUES (1, 10)");
+    assertThat(repeat.call()).isEqualTo(delta);
+    first.run("ALTER TABLE toll RENAME TO old_toll; ALTER TABLE next_toll RENAME TO toll");
+    assertThatThrownBy(repeat::call).hasMessageContaining("another table");
+  }
+
+  @Test
   void aLoadStaysWithItsTableWhenItsNameComesToMeanAnother(@TempDir Path folder) throws Exception {
     Path file =
         Files.writeString(folder.resolve("parcels.csv"), "Parcels of today\n\nid,weight\n1,2.5\n");

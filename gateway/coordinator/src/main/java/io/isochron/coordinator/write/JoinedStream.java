@@ -59,7 +59,8 @@ final class JoinedStream implements ChangeStream {
             open.patches(),
             atStart.index() + 1,
             open.streams().keySet(),
-            new FormerDefaults(write));
+            new FormerDefaults(write),
+            Set.of());
     return new StagedChanges(writes, write, closed, table, rules, maxWait);
   }
 
@@ -71,7 +72,7 @@ final class JoinedStream implements ChangeStream {
   }
 
   @Override
-  public void generatesKeys(int table) {
+  public void insertsInto(int table) {
     if (Format.written() >= 4) {
       patches = Map.of(id, new Patch(table, List.of(), true));
     }

@@ -11,11 +11,13 @@ import io.isochron.core.run.Scheduler;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,20 +42,22 @@ final class Refold {
 
   /** The tables that need it. */
   static Collection<Table> tables(
-      CatalogState seen, Map<Long, Patch> patches, FormerDefaults former) {
-    Map<Integer, Table> tables = new TreeMap<>();
+      CatalogState seen, Map<Long, Patch> patches, Set<Integer> inserted, FormerDefaults former) {
+    Set<Integer> ids = new TreeSet<>(inserted);
     patches.forEach(
         (stream, patch) -> {
           Table table = seen.tables().get(patch.table());
           if (table != null
-              && table.droppedAt() == 0
               && (patch.generatesKeys()
                   || !Collections.disjoint(table.schema().defaults().keySet(), patch.kept())
                   || former.of(table.id(), stream).isPresent())) {
-            tables.put(table.id(), table);
+            ids.add(table.id());
           }
         });
-    return tables.values();
+    return ids.stream()
+        .flatMap(id -> Stream.ofNullable(seen.tables().get(id)))
+        .filter(it -> it.droppedAt() == 0)
+        .toList();
   }
 
   void run(

@@ -60,13 +60,15 @@ final class StagedChanges implements StagedRows {
    * @param staged what they add up to
    * @param before the first stream that is left out
    * @param running earlier ones that are left out too
+   * @param insertedInto the tables into which the write inserted before it was shared
    */
   record Streams(
       List<Staged> staged,
       Map<Long, Patch> patches,
       long before,
       Set<Long> running,
-      FormerDefaults formerDefaults) {}
+      FormerDefaults formerDefaults,
+      Set<Integer> insertedInto) {}
 
   private final Writes writes;
   private final long write;
@@ -183,7 +185,11 @@ final class StagedChanges implements StagedRows {
     for (ChangeFold.Repeat repeat : fold.repeats()) {
       long earlier = order.get(repeat.earlier());
       long later = order.get(repeat.later());
-      if (generatesKeys(later) && !repeat.followsDelete()
+      boolean insertedUnshared =
+          streams.insertedInto.contains(table.id())
+              && PartStreams.isPart(earlier)
+              && PartStreams.openedAt(write, later) < 0;
+      if ((generatesKeys(later) || insertedUnshared) && !repeat.followsDelete()
           || generatesKeys(earlier) && !mayKnowOf(later, earlier)) {
         throw duplicate.apply(repeat.key());
       }

@@ -74,6 +74,9 @@ public final class Write {
   /** Those that it took whether or not they had changed since its transaction's delta. */
   private final Set<Integer> unchecked = new TreeSet<>();
 
+  /** Those into which it inserted before it was shared. */
+  private final Set<Integer> insertedInto = new TreeSet<>();
+
   private @Nullable String label;
   private @Nullable Long readDelta;
   private volatile @Nullable WriteBasis basis;
@@ -301,6 +304,11 @@ public final class Write {
       }
 
       @Override
+      public void insertsInto(int table) {
+        insertedInto.add(table);
+      }
+
+      @Override
       public PatchStream patch(Patch patch) {
         return staging().patch(patch);
       }
@@ -329,7 +337,12 @@ public final class Write {
         new Frozen(
             open,
             new StagedChanges.Streams(
-                open.staged(), open.patches(), next, Set.of(), own.formerDefaults()));
+                open.staged(),
+                open.patches(),
+                next,
+                Set.of(),
+                own.formerDefaults(),
+                Set.copyOf(insertedInto)));
     return open;
   }
 
@@ -466,11 +479,14 @@ public final class Write {
       Function<Table, WholeRows> rules, BiFunction<Table, byte[], IsochronException> duplicate) {
     Map<Long, Patch> patches = shared ? freeze().patches() : own.patches();
     refolded = frozen;
-    if (patches.isEmpty()) {
+    // A part counts as earlier than an insert that could not yet see it.
+    Set<Integer> inserted =
+        frozen == null || frozen.open.parts().isEmpty() ? Set.of() : insertedInto;
+    if (patches.isEmpty() && inserted.isEmpty()) {
       return;
     }
     CatalogState seen = Branches.seenBy(writes.peers().catalog().state(), id);
-    for (Table table : Refold.tables(seen, patches, own.formerDefaults())) {
+    for (Table table : Refold.tables(seen, patches, inserted, own.formerDefaults())) {
       new Refold(table, rules.apply(table), () -> streamAfterAll(table.id()))
           .run(
               writes.peers().scheduler(),

@@ -357,6 +357,7 @@ final class TableWriter {
 
   /** What notes the key of a row, and says whether it is new to this statement. */
   private IntPredicate note(BytesVector offered) {
+    stream.insertsInto(table().id());
     int[] numbers = keys.number(offered);
     return row -> keys.add(numbers[row]);
   }
@@ -375,11 +376,12 @@ final class TableWriter {
     if (source.equals(VolatileFunction.GEN_RANDOM_UUID.sqlName())) {
       return _ -> true;
     }
-    stream.generatesKeys(table().id());
+
     if (source.equals(VolatileFunction.NEXTVAL.sqlName())
         && schema.keyCodec().decode(offered)[0] instanceof LongVector numbers) {
       NumberRuns runs = drawn == null ? new NumberRuns(incrementOf(first)) : drawn;
       drawn = runs;
+      stream.insertsInto(table().id());
       keyMemory.set(runs.byteSize());
       return row -> runs.add(numbers.get(row));
     }

@@ -238,6 +238,10 @@ final class SessionCalls {
     Tokens tokens = new Tokens(new Lexer(name, 0));
     Table table = ReadRules.latest(state, session.searchPath(), Statements.tableName(tokens));
     tokens.expect(Token.Kind.END);
+    Long delta = session.settings().delta();
+    if (delta != null) {
+      table = state.table(table.name(), delta).orElseThrow(() -> ReadRules.undefined(name));
+    }
     if (!snapshot.rights().sees(table)) {
       snapshot.rights().require(Right.SELECT, table);
     }

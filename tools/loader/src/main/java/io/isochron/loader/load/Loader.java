@@ -310,7 +310,8 @@ public final class Loader {
             && (committed.equals(fingerprint(load, target.origin(), digests))
                 || committed.equals(fingerprint(load, Sql.plainName(load.tableName()), digests))
                     && createdDelta <= delta
-                    && ("," + row.get(1) + ",").contains("," + target.storedName() + ","));
+                    && ("," + row.get(1) + ",").contains("," + target.storedName() + ",")
+                    && hadItsName(target, delta));
     if (!isSame) {
       String how =
           createdDelta > delta
@@ -325,6 +326,15 @@ public final class Loader {
         "nothing was loaded now: the label %s committed these files as delta %d, which later deltas may have changed or reverted; to load them again, use a new label"
             .formatted(label, delta));
     return delta;
+  }
+
+  private boolean hadItsName(Target target, long delta) throws SQLException {
+    try (Connections own = gateways.another()) {
+      String name = Sql.literal(Sql.table(target.tableName()));
+      return own.open(turn, Retries.RECOVERY)
+          .run("SET LOCAL delta = " + delta + "; SELECT table_origin(" + name + ")")
+          .contains(target.origin());
+    }
   }
 
   /** Equal for loads of the same content, in the same order, read alike into the same table. */
