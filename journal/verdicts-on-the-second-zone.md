@@ -13,7 +13,7 @@ Where one zone has a majority of the catalog, Raft commits an entry without the 
 The leader marks each command as awaited, and logs one verdict for all that the outside member has stored, or after 2 s for all that it has not (`ZoneVerdicts`). Every member holds
 committed entries until then (`HeldEntries`). One that missed the zone runs as usual unless it would make a delta, and is then refused. A new leader decides those that its predecessor left.
 
-A recovery keeps an entry that has no verdict, since the verdict may have been in the lost zone alone. So it can keep a commit that was refused, if the outside member stored it and failed before
-it could say so. The recovery's plan lists such deltas as unconfirmed.
+A recovery keeps an entry that has no verdict, since the verdict may have been in the lost zone alone. So a refusal by a verdict is held back until the second zone has that verdict, and the client
+otherwise hears that the outcome is unknown. A first version refused at once. Under load, with the second zone killed and then the first lost, the recovery kept one refused row.
 
 Such a catalog pays a second round of the log for each command, and stands still for up to 2 s at a time until a failed outside member is marked down. Any other pays one more decoding of each entry.

@@ -116,7 +116,13 @@ final class Dispatch {
       case Statement.Explain explain ->
           blocking(
               () ->
-                  queries.explain(planning.plan(explain.statement(), snapshot), explain.analyze()));
+                  queries.explain(
+                      planning.plan(
+                          explain.statement(),
+                          explain.statement() instanceof Statement.Query
+                              ? snapshot.forQuery()
+                              : snapshot),
+                      explain.analyze()));
       case Statement.CopyOut copy ->
           blocking(
               () ->
@@ -190,7 +196,7 @@ final class Dispatch {
                   control.declare(
                       declare,
                       inBlock,
-                      () -> queries.select(planning.plan(declare.query(), snapshot))));
+                      () -> queries.select(planning.plan(declare.query(), snapshot.forQuery()))));
       case Statement.Fetch fetch -> blocking(() -> control.fetch(fetch));
       case Statement.Close close -> blocking(() -> control.close(close));
       case Statement.Commit _ -> control.end(true);
@@ -210,7 +216,14 @@ final class Dispatch {
               ? done(new Result.Completed("DISCARD TEMP"))
               : define(last, () -> TemporaryTables.discard(session));
       case Statement.Deallocate(String name) -> done(named.deallocate(name));
-      case Statement.Prepare prepare -> blocking(() -> named.prepare(prepare, snapshot));
+      case Statement.Prepare prepare ->
+          blocking(
+              () ->
+                  named.prepare(
+                      prepare,
+                      prepare.statement() instanceof Statement.Query
+                          ? snapshot.forQuery()
+                          : snapshot));
       case Statement.Execute execute -> {
         NamedStatements.Named it = named.get(execute.name());
         // Only the event loop may ask whether a Sync comes next.

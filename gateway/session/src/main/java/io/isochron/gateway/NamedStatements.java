@@ -89,7 +89,7 @@ final class NamedStatements {
             .mapToObj(
                 i -> "(" + execute.arguments().get(i).text() + ")::" + types.get(i).unlimited())
             .collect(Collectors.joining(", ", "SELECT ", ""));
-    Snapshot snapshot = new Snapshot(session, Parameters.NONE);
+    Snapshot snapshot = new Snapshot(session, Parameters.NONE).forQuery();
     CompiledPlan plan = plan(new Statement.Query(new Source(sql, 0)), List.of(), snapshot);
     try (RowSource values = new Queries(session, snapshot, Parameters.NONE).select(plan).source()) {
       return new Parameters(types, requireNonNull(values.next()).columns());

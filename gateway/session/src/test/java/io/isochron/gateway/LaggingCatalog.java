@@ -2,6 +2,7 @@ package io.isochron.gateway;
 
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Catalog.Proven;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
@@ -29,6 +30,7 @@ final class LaggingCatalog implements Catalog {
   private volatile @Nullable Past past;
   private final AtomicReference<@Nullable CatalogState> once = new AtomicReference<>();
   private volatile boolean cutOff;
+  private volatile boolean lacksMajority;
   private final AtomicLong proofs = new AtomicLong();
   private volatile UnaryOperator<Command> onSubmit = UnaryOperator.identity();
 
@@ -64,7 +66,21 @@ final class LaggingCatalog implements Catalog {
     onSubmit = interceptor;
   }
 
+  /** As {@link #cutOff}, for reads too, while the other gateways answer. */
+  void loseMajority() {
+    cutOff(true);
+    lacksMajority = true;
+  }
+
+  @Override
+  public CompletableFuture<Proven> provenForPast(Duration limit) {
+    return lacksMajority
+        ? CompletableFuture.completedFuture(new Proven(state(), false))
+        : Catalog.super.provenForPast(limit);
+  }
+
   void behave() {
+    lacksMajority = false;
     catchUp();
     cutOff(false);
     intercept(UnaryOperator.identity());
@@ -95,12 +111,14 @@ final class LaggingCatalog implements Catalog {
 
   @Override
   public CompletableFuture<CatalogState> freshForReads(Duration limit) {
-    return past == null ? real.freshForReads(limit) : fresh(limit);
+    return past == null && !lacksMajority ? real.freshForReads(limit) : fresh(limit);
   }
 
   @Override
   public CompletableFuture<Latest> freshForTable(int table, Duration limit) {
-    return past == null ? real.freshForTable(table, limit) : fresh(limit).thenApply(Latest::of);
+    return past == null && !lacksMajority
+        ? real.freshForTable(table, limit)
+        : fresh(limit).thenApply(Latest::of);
   }
 
   @Override

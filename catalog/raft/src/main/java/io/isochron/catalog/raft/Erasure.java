@@ -6,6 +6,7 @@ import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
@@ -53,7 +54,11 @@ final class Erasure {
       if (saved < machine.getLastAppliedTermIndex().getIndex()) {
         saved = Math.max(saved, machine.saveSnapshot());
       }
-      Futures.join(files.purge(saved));
+      // Installing a snapshot drops it without an answer, and the next step then asks again.
+      CompletableFuture<Long> purged = files.purge(saved);
+      if (scheduler.awaitDone(purged, PAUSE)) {
+        Futures.join(purged);
+      }
     }
   }
 

@@ -26,8 +26,9 @@ final class HeldEntries {
    * @param bytes the command as it is to run; empty for an entry of Raft's own
    */
   record Held(LogEntryProto logged, byte[] bytes, CompletableFuture<Outcome> outcome) {
-    Held missingItsZone() {
-      return new Held(logged, Entry.decode(bytes).with(new SecondZone.Missed()).encode(), outcome);
+    Held missingItsZone(long verdict) {
+      return new Held(
+          logged, Entry.decode(bytes).with(new SecondZone.Missed(verdict)).encode(), outcome);
     }
   }
 
@@ -61,7 +62,9 @@ final class HeldEntries {
     } else if (zone instanceof SecondZone.Verdict(long through, boolean reached)) {
       Set<Long> decided = undecided.headSet(through, true);
       if (!reached) {
-        decided.forEach(index -> entries.computeIfPresent(index, (_, it) -> it.missingItsZone()));
+        decided.forEach(
+            index ->
+                entries.computeIfPresent(index, (_, it) -> it.missingItsZone(logged.getIndex())));
       }
       decided.clear();
     }

@@ -52,7 +52,7 @@ final class ZoneVerdicts {
     if (!zones.mayCommitInOne(voters.names())) {
       return entry;
     }
-    return entry.with(zones.canCommit() ? new SecondZone.Awaited() : new SecondZone.Missed());
+    return entry.with(zones.canCommit() ? new SecondZone.Awaited() : new SecondZone.Missed(0));
   }
 
   private LogZones zonesOf(Voters voters) {

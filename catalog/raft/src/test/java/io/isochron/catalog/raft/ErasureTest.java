@@ -14,13 +14,18 @@ import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,6 +100,46 @@ class ErasureTest {
       run.accept(new Command.DropTable(1, true, false, "ada", null));
       members.heal();
       members.await("none holds a row", () -> THREE.stream().noneMatch(it -> holds(members, it)));
+    }
+  }
+
+  /** Ratis drops the tasks that its log has queued when it installs a snapshot. */
+  @Test
+  void aPurgeOfTheLogThatRatisDropsIsAskedForAgain() {
+    try (Members members = new Members(root, List.of("catalog-1"), 1000).form()) {
+      Catalog catalog = members.join("gateway-1");
+      Consumer<Command> run = command -> catalog.submit(command, members.deadline());
+      Stream.of("row-1", "row-2").forEach(it -> run.accept(new Command.AddNode(members.node(it))));
+      run.accept(new Command.CreateTable("t", SCHEMA, List.of("row"), "ada", null));
+      run.accept(new Command.DropTable(1, true, false, "ada", null));
+      AtomicInteger purges = new AtomicInteger();
+      RaftLog dropping =
+          (RaftLog)
+              Proxy.newProxyInstance(
+                  RaftLog.class.getClassLoader(),
+                  new Class<?>[] {RaftLog.class},
+                  (_, method, _) -> {
+                    if (!method.getName().equals("purge")) {
+                      return TermIndex.valueOf(1, 1);
+                    }
+                    return purges.incrementAndGet() == 1
+                        ? new CompletableFuture<Long>()
+                        : CompletableFuture.completedFuture(1L);
+                  });
+      CatalogMember member = members.member("catalog-1");
+      Erasure erasure =
+          new Erasure(
+              member.running(), dropping, LogFaults.machineOf(member), members.scheduler(), 1);
+
+      members
+          .scheduler()
+          .start(
+              () -> {
+                erasure.step(); // This one pads the log.
+                erasure.step();
+                erasure.step();
+              });
+      members.await("it asks again", () -> purges.get() == 2);
     }
   }
 

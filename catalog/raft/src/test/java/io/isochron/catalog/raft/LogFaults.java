@@ -56,8 +56,12 @@ final class LogFaults {
   /** Gives a state that the member's disk then has in a snapshot. */
   static CatalogState saveSnapshot(CatalogMember member) {
     CatalogState state = member.running().replica().state();
-    ((RatisMachine) field(member, "lifecycle.phase.log.machine")).saveSnapshot();
+    machineOf(member).saveSnapshot();
     return state;
+  }
+
+  static RatisMachine machineOf(CatalogMember member) {
+    return (RatisMachine) field(member, "lifecycle.phase.log.machine");
   }
 
   /** While this is held, a member whose log has failed has not yet closed Ratis. */

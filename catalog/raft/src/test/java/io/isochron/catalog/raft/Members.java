@@ -192,6 +192,10 @@ final class Members implements AutoCloseable {
     return this;
   }
 
+  Scheduler scheduler() {
+    return operator.scheduler;
+  }
+
   void rest(Duration span) {
     operator.scheduler.sleep(span);
   }

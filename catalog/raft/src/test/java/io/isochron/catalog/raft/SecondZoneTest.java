@@ -3,6 +3,7 @@ package io.isochron.catalog.raft;
 import static io.isochron.catalog.raft.Members.THREE;
 import static io.isochron.catalog.raft.Members.without;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.isochron.catalog.Catalog;
@@ -13,6 +14,7 @@ import io.isochron.catalog.wire.CatalogMethods;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,8 +27,8 @@ class SecondZoneTest {
 
   @TempDir Path root;
 
-  private Members lopsided() {
-    return new Members(root, THREE, 20)
+  private Members lopsided(int snapshotEntries) {
+    return new Members(root, THREE, snapshotEntries)
         .inZone("a", "catalog-1", "catalog-2")
         .inZone("b", OUTSIDE)
         .form();
@@ -58,7 +60,7 @@ class SecondZoneTest {
 
   @Test
   void nothingTellsOfACommitThatIsInOneZoneOnly() {
-    try (Members members = lopsided()) {
+    try (Members members = lopsided(20)) {
       Catalog catalog = join(members);
       long deltas = members.commit(catalog, 30);
       String label = "label-" + (deltas + 1);
@@ -66,14 +68,13 @@ class SecondZoneTest {
       members.stop(OUTSIDE);
 
       Throwable answer =
-          catchThrowable(() -> catalog.submit(commit, members.within(Duration.ofSeconds(30))));
+          catchThrowable(() -> catalog.submit(commit, members.within(Duration.ofSeconds(5))));
 
       assertThat(catalog.labelled(label, members.deadline())).isEmpty();
       assertThat(members.join("gateway-2").state().lastDelta()).isEqualTo(deltas);
       assertThat(catalog.fresh(Duration.ofMinutes(1)).join().lastDelta()).isEqualTo(deltas);
-      assertThat(answer)
-          .hasMessageContaining("two zones")
-          .hasMessageContaining("nothing was saved");
+      // The outside member may have stored it, and a recovery from there would keep it.
+      assertThat(answer).hasMessageContaining("not known yet");
 
       members.stopAll(INSIDE);
       THREE.forEach(members::start);
@@ -84,10 +85,28 @@ class SecondZoneTest {
     }
   }
 
+  @Test
+  void aCommitThatMissedTheSecondZoneIsRefusedOnceThatZoneKnowsIt() {
+    try (Members members = lopsided(10_000)) {
+      Catalog catalog = join(members);
+      members.stop(OUTSIDE);
+      Command commit = commitOf(members, catalog, "label-1");
+      var answer = CompletableFuture.supplyAsync(() -> catalog.submit(commit, members.deadline()));
+      members.await(
+          "it is logged", () -> INSIDE.stream().allMatch(it -> holds(members, it, commit)));
+      members.join("gateway-2");
+
+      members.start(OUTSIDE);
+      assertThatThrownBy(answer::join).hasMessageContaining("nothing was saved");
+      catalog.submit(commit, members.deadline());
+      members.assertHolds(catalog, 1);
+    }
+  }
+
   /** The outside member gets the commit's entry, and none after it. */
   @Test
   void theSecondZoneAloneRecoversEveryAcknowledgedCommit() {
-    try (Members members = lopsided()) {
+    try (Members members = lopsided(10_000)) {
       Catalog catalog = join(members);
       long deltas = members.commit(catalog, 3);
       members.stop(OUTSIDE);
@@ -95,21 +114,22 @@ class SecondZoneTest {
       members.start(OUTSIDE);
       members.awaitRunning(OUTSIDE);
       Command commit = commitOf(members, catalog, "label-" + (deltas + 1));
-      members.spare((_, _) -> !holdsCommit(members, commit));
+      members.spare((_, _) -> !holds(members, OUTSIDE, commit));
       members.cut(OUTSIDE, THREE);
       catalog.submit(commit, members.deadline());
 
       members.spare((_, _) -> false);
       members.stop("gateway-1");
       members.stopAll(INSIDE);
+      members.heal();
       members.admin().recover(members.admin().planRecovery(), members.nodes(), members.deadline());
       members.assertHolds(members.join("gateway-1"), deltas + 1);
     }
   }
 
-  private static boolean holdsCommit(Members members, Command commit) {
+  private static boolean holds(Members members, String name, Command commit) {
     return members
-        .member(OUTSIDE)
+        .member(name)
         .running()
         .image()
         .decodedEntries()

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param index that of the state which the request made, or which refused it
  * @param delta the last delta of that state
  * @param committed whether a submitted command made a delta
- * @param answer as in {@link Accepted}
+ * @param answer as in {@link Accepted}; of a refusal, the index of a later entry that decided it,
+ *     or 0
  */
 public record Outcome(
     long index,
@@ -23,6 +24,15 @@ public record Outcome(
     @Since(3) long answer) {
   public Outcome(long index, long delta, @Nullable Failure refusal) {
     this(index, delta, refusal, false, 0);
+  }
+
+  Outcome decidedAt(long entry) {
+    return new Outcome(index, delta, refusal, committed, entry);
+  }
+
+  /** The entry that a recovery must have to come to this outcome of a commit, or 0. */
+  public long restsOn() {
+    return committed ? index : refusal == null ? 0 : answer;
   }
 
   Outcome asCommit() {

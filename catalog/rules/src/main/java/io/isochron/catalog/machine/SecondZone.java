@@ -16,7 +16,11 @@ public sealed interface SecondZone {
   @Since(4)
   record Verdict(long through, boolean reached) implements SecondZone {}
 
-  /** This entry may be in one zone only, and so must make no delta. */
+  /**
+   * This entry may be in one zone only, and so must make no delta.
+   *
+   * @param verdict the index of the entry that said so, or 0 if it was logged so
+   */
   @Since(4)
-  record Missed() implements SecondZone {}
+  record Missed(long verdict) implements SecondZone {}
 }

@@ -137,18 +137,17 @@ public final class CatalogServer {
   }
 
   /**
-   * Holds a commit's answer back until its entry is on disks in two zones. From version 4 on, the
-   * log has seen to that before the entry ran.
+   * Holds a commit's answer back, even a refusal, until what decided it is on disks in two zones.
    */
   private CompletableFuture<Outcome> onceSafe(Outcome outcome) {
-    if (!outcome.committed() || isInEnoughZones(outcome.index())) {
+    if (outcome.restsOn() == 0 || isInEnoughZones(outcome.restsOn())) {
       return CompletableFuture.completedFuture(outcome);
     }
     return scheduler.spawn(
         () -> {
           Deadline deadline = scheduler.deadline(SECOND_ZONE_WAIT);
           Backoff pauses = new Backoff(Duration.ofNanos(100_000), Duration.ofMillis(10));
-          while (!isInEnoughZones(outcome.index())) {
+          while (!isInEnoughZones(outcome.restsOn())) {
             if (deadline.hasPassed()) {
               // The sender asks again, and in the end says that the outcome is unknown.
               throw SqlState.NODE_UNREACHABLE.error("no member in a second zone has the commit");

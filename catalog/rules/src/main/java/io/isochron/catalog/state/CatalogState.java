@@ -253,6 +253,11 @@ public record CatalogState(
         && site.takesWrites() == other.site.takesWrites()
         && recoveries == other.recoveries
         && lastFence == other.lastFence
+        && tableIds == other.tableIds
+        && tags == other.tags
+        && views == other.views
+        && types == other.types
+        && sequences.byName().equals(other.sequences.byName())
         && (tables == other.tables || differOnlyInLocksAndShards(tables, other.tables));
   }
 

@@ -250,6 +250,9 @@ public final class Queries {
   }
 
   public Result check(Statement.CheckTable statement) {
+    if (statement.delta() != null || session.fixedDelta() != null) {
+      snapshot.forQuery().fetchForPast();
+    }
     String name = tableUnder(session.searchPath().find(snapshot.state(), statement.table()));
     if (statement.delta() == null && snapshot.readsAltered(name) || snapshot.changesEngines(name)) {
       throw CatalogView.uncommitted(

@@ -37,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -101,14 +102,26 @@ public final class Snapshot implements Tables {
   private void fetchFor(Reference reference) {
     boolean namesDelta =
         reference.isLatest() ? delta != null : reference.period() != TableRef.Period.AS_OF_TIME;
-    if (namesDelta) {
+    if (namesDelta || reference.isLatest() && namesPlainView(reference)) {
       fetchForPast();
     } else {
       requireLatest();
     }
   }
 
-  private void fetchForPast() {
+  /** Such a view needs the latest state only if its query does. */
+  private boolean namesPlainView(Reference reference) {
+    Set<String> known = session.cluster().catalog().state().views().keySet();
+    if (!mayDoWithoutLatest
+        || known.stream().noneMatch(it -> it.endsWith(reference.name().name()))) {
+      return false;
+    }
+    fetchForPast();
+    var view = state().views().get(storedName(reference));
+    return view != null && !view.materialized();
+  }
+
+  void fetchForPast() {
     if (catalog == null && mayDoWithoutLatest) {
       Catalog.Proven proven =
           session.cancellation().await(session.cluster().provenForPast(settings));
@@ -128,6 +141,7 @@ public final class Snapshot implements Tables {
 
   /** Only the latest state can show that a delta does not exist. */
   private void requireCommitted(long named) {
+    fetchForPast();
     (named > catalog().committed().lastDelta() ? committed() : catalog().committed())
         .requireCommitted(named);
   }
@@ -169,7 +183,7 @@ public final class Snapshot implements Tables {
   /** The committed delta that a statement without parameters names. */
   public long deltaOf(Operand operand) {
     long named = evaluate(operand, DataType.BIGINT);
-    committed().requireCommitted(named);
+    requireCommitted(named);
     return named;
   }
 
@@ -279,7 +293,7 @@ public final class Snapshot implements Tables {
   @Override
   public Relation resolve(Reference reference) {
     if (reference.ofType()) {
-      requireLatest();
+      fetchForPast();
       String name =
           holder(reference) == null
               ? session.searchPath().find(state(), reference.name(), state().types()::containsKey)
@@ -390,7 +404,11 @@ public final class Snapshot implements Tables {
     }
     var holder = holder(reference);
     return holder == null
-        ? state().table(name, readsAltered(name) ? state().lastDelta() : delta()).isEmpty()
+        ? state()
+            .table(
+                name,
+                readsAltered(name) || lacksLatest && delta == null ? state().lastDelta() : delta())
+            .isEmpty()
         : holder.views().containsKey(name);
   }
 
