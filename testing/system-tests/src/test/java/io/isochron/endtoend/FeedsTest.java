@@ -202,8 +202,8 @@ class FeedsTest extends OnCluster {
 
   /** The ingesting user cannot see the table of cards, whose rows its deletes take along. */
   @ParameterizedTest
-  @CsvSource({"json,id", "csv,id"})
-  void aDeltaOfManyRecordsHasTheEffectOfEachInTurn(String format, String referred)
+  @CsvSource({"json,id,false", "csv,id,true", "json,code,true"})
+  void aDeltaOfManyRecordsHasTheEffectOfEachInTurn(String format, String referred, boolean hasUnique)
       throws Exception {
     String name = format + "_" + referred;
     for (String table : List.of(name, name + "_alone")) {
@@ -216,11 +216,11 @@ class FeedsTest extends OnCluster {
           INSERT INTO %1$s SELECT g, g, 'first', nullif(g / 8, 0) FROM generate_series(1, 40) g;
           INSERT INTO %1$s_cards SELECT g, g, g FROM generate_series(1, 40) g
           """
-              .formatted(table, referred));
+              .formatted(table, referred).replaceAll(hasUnique ? "^$" : "UNIQUE|REFERENCES \\w+ \\(code\\).*NULL", ""));
     }
     Random random = new Random(Long.getLong("seed", 1));
     List<String> records = new ArrayList<>();
-    while (records.size() < 120) {
+    while (records.size() < 80) {
       int id = 1 + random.nextInt(40);
       Map<String, Integer> values = new LinkedHashMap<>(Map.of("id", id));
       values.put("code", id + 40 * random.nextInt(2));

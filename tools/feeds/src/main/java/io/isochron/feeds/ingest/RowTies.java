@@ -34,7 +34,8 @@ enum RowTies {
                 SELECT CASE
                   WHEN NOT (SELECT relhastriggers FROM pg_class WHERE oid = %1$s) THEN 'NONE'
                   WHEN NOT EXISTS (SELECT 1 FROM pg_index WHERE indrelid = %1$s AND indisunique AND NOT indisprimary) THEN 'BY_DELETES'
-                  WHEN EXISTS (SELECT 1 FROM pg_constraint WHERE confrelid = %1$s AND confupdtype IN ('c', 'n', 'd'))
+                  WHEN EXISTS (SELECT 1 FROM pg_constraint JOIN pg_index ON indexrelid = conindid
+                      WHERE confrelid = %1$s AND confupdtype IN ('c', 'n', 'd') AND NOT indisprimary)
                     AND EXISTS (SELECT 1 FROM pg_constraint WHERE conrelid = %1$s AND confupdtype IN ('c', 'n', 'd')) THEN 'ALL'
                   ELSE 'BY_UPDATES' END
                 """
