@@ -241,6 +241,21 @@ public final class Backup {
     return latest(new RetryingCalls(operator));
   }
 
+  /** Whether a cluster's history has such an event. */
+  public static boolean hasEvent(Operator operator, Predicate<EventRecord> isWanted) {
+    RetryingCalls calls = new RetryingCalls(operator);
+    CatalogState state = latest(calls);
+    for (long seen = 0; seen < state.audit().lastEvent(); ) {
+      List<EventRecord> page =
+          calls.ask(members(state.nodes()), BackupMethods.EVENTS, seen).events();
+      if (page.stream().anyMatch(isWanted)) {
+        return true;
+      }
+      seen += page.size();
+    }
+    return false;
+  }
+
   static CatalogState latest(RetryingCalls calls) {
     return calls.persist(
         members(calls.operator().members()),

@@ -185,7 +185,7 @@ public final class BackupLocation {
             .toList();
   }
 
-  boolean isSealed() {
+  public boolean isSealed() {
     return names(SEAL).contains(SEAL);
   }
 

@@ -203,8 +203,8 @@ class FeedsTest extends OnCluster {
   /** The ingesting user cannot see the table of cards, whose rows its deletes take along. */
   @ParameterizedTest
   @CsvSource({"json,id,false", "csv,id,true", "json,code,true"})
-  void aDeltaOfManyRecordsHasTheEffectOfEachInTurn(String format, String referred, boolean hasUnique)
-      throws Exception {
+  void aDeltaOfManyRecordsHasTheEffectOfEachInTurn(
+      String format, String referred, boolean hasUnique) throws Exception {
     String name = format + "_" + referred;
     for (String table : List.of(name, name + "_alone")) {
       first.run(
@@ -216,7 +216,8 @@ class FeedsTest extends OnCluster {
           INSERT INTO %1$s SELECT g, g, 'first', nullif(g / 8, 0) FROM generate_series(1, 40) g;
           INSERT INTO %1$s_cards SELECT g, g, g FROM generate_series(1, 40) g
           """
-              .formatted(table, referred).replaceAll(hasUnique ? "^$" : "UNIQUE|REFERENCES \\w+ \\(code\\).*NULL", ""));
+              .formatted(table, referred)
+              .replaceAll(hasUnique ? "^$" : "UNIQUE|REFERENCES \\w+ \\(code\\).*NULL", ""));
     }
     Random random = new Random(Long.getLong("seed", 1));
     List<String> records = new ArrayList<>();

@@ -13,6 +13,7 @@ import io.isochron.config.FolderLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -73,6 +74,23 @@ class SiteChangesTest extends OnTwoSites {
 
   @Test
   @Order(3)
+  void aPurgeWaitsForABackupOfTheStandby() throws Exception {
+    long delta = first.commit("CREATE TABLE doomed (id INTEGER PRIMARY KEY) WITH (shards = 1)");
+    try (Client copy = connect(standby);
+        Operator backup = new Operator(ConfigFile.in(standby.folder()))) {
+      awaitLevel(first, copy);
+      backup.ask(OperatorMethods.SUBMIT, new Command.CreateTag("backup-1", delta, List.of(), ""));
+      first.run("DROP TABLE doomed PURGE");
+      await(copy, "trouble LIKE '%backup-1' OR last_delta > " + delta);
+      assertThat(copy.rows("SELECT * FROM doomed FOR SYSTEM_TIME AS OF DELTA " + delta)).isEmpty();
+      backup.ask(OperatorMethods.SUBMIT, new Command.DropTag("backup-1"));
+      awaitLevel(first, copy);
+      copy.refusal("42P01", "SELECT * FROM doomed");
+    }
+  }
+
+  @Test
+  @Order(4)
   void aStalePrimaryCannotMakeItsSuccessorFollowIt() throws Exception {
 
     promote(standby).succeeded();
@@ -89,7 +107,7 @@ class SiteChangesTest extends OnTwoSites {
   }
 
   @Test
-  @Order(4)
+  @Order(5)
   void aPrimaryThatReturnsHoldsNoHistoryForItsSuccessor() throws Exception {
     assertThat(follow(cluster, standby).succeeded()).doesNotContain("starting from");
     try (Client returned = connect(standby)) {
@@ -98,7 +116,7 @@ class SiteChangesTest extends OnTwoSites {
   }
 
   @Test
-  @Order(5)
+  @Order(6)
   void aStandbyVouchesForNoTimeAfterItsPrimaryMadeWayForAnother() throws Exception {
     fenceFor(UUID.randomUUID());
     String claims = "complete_until >= '%s'".formatted(Instant.now().plusMillis(500));

@@ -212,8 +212,9 @@ final class StandbyCommand implements Runnable {
     Path folder = cluster.target.folder;
     LocalCluster local = folder == null ? null : LocalCluster.reserve(folder, config);
     // The old data go only once a snapshot is whole, and a whole snapshot only for a newer one.
-    Path arriving = own.folder().resolve(ARRIVING);
     Path snapshot = own.folder().resolve(SNAPSHOT);
+    Path arriving = place(snapshot).isSealed() ? own.folder().resolve(ARRIVING) : snapshot;
+    boolean isInUse = false;
     TextFiles.deleteTree(arriving);
     try {
       CatalogState taken = standby.takeSnapshot(place(arriving));
@@ -221,7 +222,10 @@ final class StandbyCommand implements Runnable {
         if (folder != null && isFormed() && report().site().takesWrites()) {
           throw SqlState.CANCELLED.error("this cluster has been promoted meanwhile");
         }
-        replace(snapshot, arriving);
+        if (!arriving.equals(snapshot)) {
+          replace(snapshot, arriving);
+        }
+        isInUse = true;
         if (local != null && local.isFormed()) {
           try (Operator operator = new Operator(own)) {
             new FormerColdFiles(own).noteIfOwn(Backup.latestState(operator), local::dataFolder);
@@ -239,7 +243,9 @@ final class StandbyCommand implements Runnable {
       }
       tidy();
     } finally {
-      TextFiles.deleteTree(arriving);
+      if (!isInUse) {
+        TextFiles.deleteTree(arriving);
+      }
     }
     try (Operator operator = new Operator(own, ClusterCommand::tell)) {
       // It may have had a higher version than its snapshot has.

@@ -252,6 +252,10 @@ public final class Sites {
     }
   }
 
+  public static boolean isPromotionOf(UUID cluster, AuditEvent event) {
+    return event.kind().equals(DeltaRecord.PROMOTE) && event.object().equals("cluster " + cluster);
+  }
+
   private static void record(Draft draft, String kind, String detail) {
     draft.recorder.addByOperator(AuditEvent.of(kind, "cluster " + draft.clusterId, detail));
   }

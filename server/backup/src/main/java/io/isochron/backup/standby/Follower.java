@@ -202,7 +202,15 @@ public final class Follower {
           reader.read(
               page,
               upstream.position(),
-              isLatest ? replayer.andThen(it -> showProgress(page, it)) : replayer,
+              record -> {
+                if (record instanceof StreamRecord.Begin batch) {
+                  BackupHolds.requireKeptBy(batch, catalog.state());
+                }
+                replayer.accept(record);
+                if (isLatest) {
+                  showProgress(page, record);
+                }
+              },
               ROWS_PATIENCE);
       if (doubt != null) {
         throw doubt; // Only now, since those deltas have committed, and the primary may be dying.

@@ -103,17 +103,19 @@ public final class Standby {
       throw SqlState.BAD_CONFIGURATION.error(
           "%s holds a cluster that is neither a standby of that primary nor its predecessor; use a new folder"
               .formatted(own.folder()));
+    } else if (wasPromotedSince(cluster, found.site(), promotion.theirs())) {
+      throw SqlState.BAD_CONFIGURATION.error(
+          "the %s in %s was promoted after the cluster in %s, which is out of date; nothing was changed. Make that one the standby"
+              .formatted(
+                  upstream == null ? "cluster" : "primary of the standby",
+                  own.folder(),
+                  primary.file().folder()));
     } else if (upstream != null) {
       return promotion.theirs().covers(upstream.position())
           ? Outcome.TOO_FAR_BEHIND
           : Outcome.DIVERGED;
     }
-    Site.Promotion itsOwn = found.site().promotion();
-    if (itsOwn != null && !promotion.theirs().covers(itsOwn.ours())) {
-      throw SqlState.BAD_CONFIGURATION.error(
-          "the cluster in %s was promoted after the one in %s, which is out of date; nothing was changed. To have that one follow, run `isochron standby --from %1$s` on it"
-              .formatted(own.folder(), primary.file().folder()));
-    }
+
     if (found.site().takesWrites()) {
       submit(
           cluster,
@@ -130,6 +132,18 @@ public final class Standby {
     submit(cluster, new SiteCommand.Demote(promotion, link().encrypt(own.secrets())));
     var _ = informGateways(cluster);
     return Outcome.FOLLOWS;
+  }
+
+  /** Whether a cluster, or the one that it follows, was promoted after a place in its stream. */
+  private static boolean wasPromotedSince(Operator cluster, Site site, StreamPosition place) {
+    if (site.upstream() == null) {
+      return site.promotion() != null && !place.covers(site.promotion().ours());
+    }
+    return Backup.hasEvent(
+        cluster,
+        it ->
+            Sites.isPromotionOf(place.cluster(), it.action())
+                && it.happenedAt().isAfter(place.stampedAt()));
   }
 
   /** A primary that was out of reach still holds history for the standby that took over from it. */
