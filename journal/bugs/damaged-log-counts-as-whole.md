@@ -4,7 +4,7 @@
 
 **Cause.** `LogFiles.read` only logged the damage, and Ratis takes some damage for the end of the file.
 
-**Fix.** `LogDamage` finds how far the log reached. A member counts as empty, at the gate and in the plan of a recovery, unless the best log reaches as far.
+**Fix.** `LogDamage` finds how far the log reached. A member counts as empty, at the gate and in the plan of a recovery, unless the best log reaches as far. A tester then found that in a cluster of version 3 only the damaged member knew. There it now shows no log, and tells the rest to those who ask.
 
 **Test.** `ForgottenDeltasTest`, `LogFilesTest`.
 

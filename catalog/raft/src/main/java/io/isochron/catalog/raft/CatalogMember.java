@@ -11,6 +11,7 @@ import io.isochron.catalog.raft.MemberMethods.Export;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Piece;
 import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Linux;
@@ -68,9 +69,10 @@ public final class CatalogMember implements AutoCloseable {
   }
 
   private void serveMembers() {
-    serve(MemberMethods.STATUS, _ -> lifecycle.status());
+    serve(MemberMethods.STATUS, _ -> lifecycle.status().inFormat(Format.written()));
+    serve(MemberMethods.DAMAGE, _ -> lifecycle.status().damage());
     serve(CatalogMethods.VOTERS, _ -> lifecycle.voters().names());
-    serve(MemberMethods.RAISE_TERM, lifecycle::raiseTerm);
+    serve(MemberMethods.RAISE_TERM, raise -> lifecycle.raiseTerm(raise).inFormat(Format.written()));
     serve(MemberMethods.EXPORT, this::export);
     serve(MemberMethods.PIECE, exports::piece);
     serve(MemberMethods.SEGMENT, lifecycle::segment);

@@ -152,7 +152,7 @@ final class MemberLifecycle implements AutoCloseable {
     }
     return switch (phase) {
       case Running(RatisLog log) -> log.status();
-      case Waiting waiting -> status(waiting).forOthers();
+      case Waiting waiting -> status(waiting);
       case Silent _ -> throw notRunning();
     };
   }

@@ -21,6 +21,10 @@ final class MemberMethods {
   static final Method<Done, MemberStatus> STATUS =
       Method.of("member.status", Lane.CONTROL, Done.class, MemberStatus.class);
 
+  /** For a member that shows no log. One that does not answer, as of an older release, has none. */
+  static final Method<Done, MemberStatus.Damage> DAMAGE =
+      Method.of("member.damage", Lane.CONTROL, Done.class, MemberStatus.Damage.class);
+
   /** Sets an encoded {@link RaftImage} aside for the caller, and gives its first piece. */
   static final Method<Export, Piece> EXPORT =
       Method.of("member.export", Lane.BULK, Export.class, Piece.class);

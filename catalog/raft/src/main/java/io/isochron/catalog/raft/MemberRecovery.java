@@ -53,15 +53,10 @@ final class MemberRecovery {
 
   private KeptLog keptLog(RaftImage image) {
     List<KeptLog.Logged> log =
-        image
-            .decodedEntries()
-            .filter(entry -> entry.hasStateMachineLogEntry())
+        HeldEntries.recovered(image.decodedEntries()).stream()
+            .filter(it -> it.logged().hasStateMachineLogEntry())
             .map(
-                entry ->
-                    new KeptLog.Logged(
-                        entry.getTerm(),
-                        entry.getIndex(),
-                        entry.getStateMachineLogEntry().getLogData().toByteArray()))
+                it -> new KeptLog.Logged(it.logged().getTerm(), it.logged().getIndex(), it.bytes()))
             .toList();
     return KeptLog.of(member.name(), () -> member.restore(image), log, peers.network());
   }

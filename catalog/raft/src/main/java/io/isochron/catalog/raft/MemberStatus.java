@@ -2,7 +2,6 @@ package io.isochron.catalog.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import io.isochron.core.bytes.Format;
 import io.isochron.core.bytes.Since;
 import java.util.Collection;
 import java.util.Comparator;
@@ -59,11 +58,23 @@ public record MemberStatus(
     return log == null || lostThrough != null && last.isBefore(lostThrough);
   }
 
-  /** As the cluster's version can send it. */
-  MemberStatus forOthers() {
-    return Format.written() >= 4
-        ? this
-        : new MemberStatus(name, clusterId, term, log, leads, waitingFor, listed, null);
+  /**
+   * As the cluster's version can send it. Version 3 cannot call a log damaged, so it shows none.
+   */
+  MemberStatus inFormat(int format) {
+    return format >= 4 || lostThrough == null ? this : with(new Damage(null, null));
+  }
+
+  /** What {@link #inFormat} may leave out. */
+  record Damage(@Nullable Log log, @Nullable Position lostThrough) {}
+
+  Damage damage() {
+    return new Damage(lostThrough == null ? null : log, lostThrough);
+  }
+
+  MemberStatus with(Damage damage) {
+    return new MemberStatus(
+        name, clusterId, term, damage.log, leads, waitingFor, listed, damage.lostThrough);
   }
 
   Log requireLog() {

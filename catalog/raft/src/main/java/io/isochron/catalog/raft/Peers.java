@@ -74,6 +74,14 @@ record Peers(Network network, Scheduler scheduler) {
               .filter(address -> !asked.contains(address))
               .toList();
     }
+    List<String> bare =
+        statuses.entrySet().stream()
+            .filter(it -> it.getValue().log() == null && it.getValue().clusterId() != null)
+            .map(Map.Entry::getKey)
+            .toList();
+    askAll(bare, MemberMethods.DAMAGE)
+        .forEach(
+            (address, damage) -> statuses.computeIfPresent(address, (_, it) -> it.with(damage)));
     return statuses;
   }
 

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -99,5 +100,22 @@ class LogFilesTest {
 
   private static Position lostThrough(Path folder) {
     return LogFiles.lostThrough(folder, image(LogFiles.read(folder, START)).last());
+  }
+
+  @Test
+  void aDamagedLogIsNeverShownAsWholeInVersion3() {
+    var damaged =
+        new MemberStatus(
+            "a",
+            new UUID(1, 1),
+            2,
+            image(List.of()).describe(),
+            false,
+            "",
+            Map.of(),
+            new Position(2, 4));
+
+    assertThat(damaged.inFormat(3).hasLostBeyond(START)).isTrue();
+    assertThat(damaged.inFormat(3).with(damaged.damage())).isEqualTo(damaged);
   }
 }

@@ -86,11 +86,11 @@ class SecondZoneTest {
   }
 
   @Test
-  void aCommitThatMissedTheSecondZoneIsRefusedOnceThatZoneKnowsIt() {
+  void aCommitThatMissedTheSecondZoneIsRefusedOnceThatZoneKnowsItAndNoRecoveryKeepsIt() {
     try (Members members = lopsided(10_000)) {
       Catalog catalog = join(members);
       members.stop(OUTSIDE);
-      Command commit = commitOf(members, catalog, "label-1");
+      Command commit = commitOf(members, catalog, "refused");
       var answer = CompletableFuture.supplyAsync(() -> catalog.submit(commit, members.deadline()));
       members.await(
           "it is logged", () -> INSIDE.stream().allMatch(it -> holds(members, it, commit)));
@@ -98,8 +98,14 @@ class SecondZoneTest {
 
       members.start(OUTSIDE);
       assertThatThrownBy(answer::join).hasMessageContaining("nothing was saved");
-      catalog.submit(commit, members.deadline());
-      members.assertHolds(catalog, 1);
+      catalog.submit(new Command.Abort(((Command.Commit) commit).write()), members.deadline());
+      members.assertHolds(catalog, 0);
+
+      members.stop("gateway-1");
+      members.stop("gateway-2");
+      members.stopAll(INSIDE);
+      members.admin().recover(members.admin().planRecovery(), members.nodes(), members.deadline());
+      members.assertHolds(members.join("gateway-1"), 1);
     }
   }
 
