@@ -4,6 +4,6 @@
 
 **Cause.** The file that forbids a bootstrap was written only after the snapshot, and only the run that took a snapshot deleted it.
 
-**Fix.** That file comes before `cluster.yaml`, for `restore` too. Every run that succeeds tidies up.
+**Fix.** That file comes before `cluster.yaml`, for `restore` too. Every run that succeeds tidies up, and so does a promotion.
 
 **Test.** `SiteChangesTest.anUnfinishedStandbyNeverBecomesAnEmptyPrimaryAndLeavesNoSnapshot`.

@@ -93,7 +93,9 @@ class SiteChangesTest extends OnTwoSites {
   @Order(4)
   void aStalePrimaryCannotMakeItsSuccessorFollowIt() throws Exception {
 
+    Path left = Files.createDirectory(standby.folder().resolve("standby-snapshot"));
     promote(standby).succeeded();
+    assertThat(left).doesNotExist();
     follow(standby, cluster).succeeded();
     standby.down();
     promote(cluster).succeeded();

@@ -261,13 +261,17 @@ final class StandbyCommand implements Runnable {
   private void tidy() {
     ConfigFile own = cluster.target.file();
     new Formation(own).end();
-    TextFiles.deleteTree(own.folder().resolve(SNAPSHOT));
-    TextFiles.deleteTree(own.folder().resolve(ARRIVING));
+    deleteSnapshots(own);
     try {
       new FormerColdFiles(own).deleteExcept(report().head().cluster());
     } catch (IsochronException e) {
       ClusterCommand.tell("its former cold files stay until this is run again: " + e.getMessage());
     }
+  }
+
+  private static void deleteSnapshots(ConfigFile own) {
+    TextFiles.deleteTree(own.folder().resolve(SNAPSHOT));
+    TextFiles.deleteTree(own.folder().resolve(ARRIVING));
   }
 
   private static BackupLocation place(Path folder) {
@@ -332,6 +336,7 @@ final class StandbyCommand implements Runnable {
       if (LocalCluster.existsIn(file.folder())) {
         LocalCluster.open(file.folder()).standbyWatcher().retire();
       }
+      deleteSnapshots(file);
     }
   }
 }
