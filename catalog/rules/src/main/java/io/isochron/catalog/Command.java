@@ -144,11 +144,17 @@ public sealed interface Command {
    *
    * @param unread a bit for each shard that it neither has read nor will
    * @param knownAt the stamp of the state that it worked from; its user must be no younger
+   * @param passedOver the schemas of its search path in which it found nothing of its table's name
    */
-  record OpenLate(Open open, long since, @Since(2) long unread, @Since(2) @Nullable Instant knownAt)
+  record OpenLate(
+      Open open,
+      long since,
+      @Since(2) long unread,
+      @Since(2) @Nullable Instant knownAt,
+      @Since(4) List<String> passedOver)
       implements Command {
     public OpenLate(Open open, long since) {
-      this(open, since, 0, null);
+      this(open, since, 0, null, List.of());
     }
   }
 

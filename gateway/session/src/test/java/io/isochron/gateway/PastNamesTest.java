@@ -6,6 +6,8 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In a read, a name means the table that had it at the delta that is read. */
 class PastNamesTest extends GatewayTest {
@@ -42,5 +44,54 @@ class PastNamesTest extends GatewayTest {
         assertThat(Sql.text(read.executeQuery())).isEqualTo(i % 2 == 0 ? "99" : "10");
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE #_s.#",
+        "ALTER TABLE #_s.# RENAME TO other",
+        "DROP SCHEMA #_s CASCADE"
+      })
+  void aRunAtADeltaKeepsATableThatHasLeftItsPath(String leave) throws SQLException {
+    one.run("CREATE SCHEMA #_s; SET search_path = #_s, public");
+    long before = createTwin("#_s.#");
+    one.run(leave);
+    assertThat(one.run(BY_KEY)).isEqualTo("10");
+    assertThat(one.run("SELECT n FROM # FOR SYSTEM_TIME AS OF DELTA " + before)).isEqualTo("99");
+    one.run("SET delta = " + before);
+    assertThat(one.run(BY_KEY)).isEqualTo("99");
+    assertThat(one.run("SELECT sum(n) FROM #")).isEqualTo("99");
+  }
+
+  @Test
+  void aRunAtADeltaIgnoresATableThatCameOntoItsPathLater() throws SQLException {
+    one.run("CREATE SCHEMA #_s; SET search_path = #_s, public");
+    createTwin("#_s.#");
+    assertThat(one.run(BY_KEY)).isEqualTo("99");
+    one.run("SET delta = " + loaded);
+    assertThat(one.run(BY_KEY)).isEqualTo("10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE VIEW # AS SELECT 0 AS n", "CREATE SEQUENCE #"})
+  void whatTakesARenamedTablesNameHidesNoneOfItsPast(String successor) throws SQLException {
+    String then = " FOR SYSTEM_TIME AS OF DELTA " + loaded;
+    one.run(
+        "CREATE MATERIALIZED VIEW #_sum AS SELECT sum(n) FROM #; CREATE VIEW #_then AS SELECT sum(n) FROM #"
+            + then);
+    one.run("ALTER TABLE # RENAME TO #_renamed; " + successor);
+    assertThat(one.run("SELECT sum(n) FROM #" + then)).isEqualTo("30");
+    assertThat(one.run("SELECT sum(n) FROM changes(#, %d, %d)".formatted(loaded - 1, loaded)))
+        .isEqualTo("30");
+    assertThat(one.run("SELECT * FROM #_sum" + then)).isEqualTo("30");
+    assertThat(one.run("TABLE #_then")).isEqualTo("30");
+    String sql = "SELECT sum(id) FROM " + table + " FOR SYSTEM_TIME AS OF DELTA ?";
+    try (PreparedStatement read = two.connection().prepareStatement(sql)) {
+      assertThat(read.getMetaData().getColumnCount()).isEqualTo(1);
+      read.setLong(1, loaded);
+      assertThat(Sql.text(read.executeQuery())).isEqualTo("3");
+    }
+    assertThat(one.run("SET delta = %d; SELECT sum(n) FROM #".formatted(loaded))).isEqualTo("30");
   }
 }

@@ -197,4 +197,20 @@ class TemporaryTablesTest extends WithUsers {
         .isEqualTo("null;null");
     one.refuses(SqlState.DUPLICATE_COLUMN, "CREATE TABLE #_c (u int, LIKE #_m)");
   }
+
+  @Test
+  void aRebuiltTableTakesNoOtherTablesActionOnCommit() throws SQLException {
+    one.run("CREATE TEMP TABLE work AS SELECT 1 AS id");
+    one.run("BEGIN; CREATE TEMP TABLE other (id INT) ON COMMIT DROP; COMMIT");
+    one.run("ALTER TABLE work ADD PRIMARY KEY (id)");
+    assertThat(one.run("TABLE work")).isEqualTo("1");
+  }
+
+  @Test
+  void aRebuiltAndRenamedTableKeepsItsActionOnCommit() throws SQLException {
+    one.run("CREATE TEMP TABLE work (id INT) ON COMMIT DELETE ROWS");
+    one.run("ALTER TABLE work ADD PRIMARY KEY (id); ALTER TABLE work RENAME TO renamed");
+    one.run("INSERT INTO renamed VALUES (1)");
+    assertThat(one.run("TABLE renamed")).isEmpty();
+  }
 }

@@ -88,7 +88,8 @@ enum Plant {
           "submit",
           (submit, arguments) -> {
             if (arguments[0] instanceof Command.WriteRows(var late, var rows, var fingerprint)) {
-              Command.OpenLate blind = new Command.OpenLate(late.open(), late.since(), -1, null);
+              Command.OpenLate blind =
+                  new Command.OpenLate(late.open(), late.since(), -1, null, List.of());
               arguments[0] = new Command.WriteRows(blind, rows, fingerprint);
             }
             return submit.get();

@@ -95,8 +95,7 @@ public final class Integrity {
         EnumTypes.usedBy(table).allMatch(it -> state.types().containsKey(it.name())));
     table.schema().defaults().values().stream()
         .flatMap(it -> it.expression().sequences().values().stream())
-        .map(id -> new Securable(Securable.Kind.SEQUENCE, id))
-        .forEach(it -> needs("table", table.name(), "sequence", things.contains(it)));
+        .forEach(id -> needs("table", table.name(), "sequence", isSequence(id)));
   }
 
   private void view(View view) {
@@ -104,6 +103,7 @@ public final class Integrity {
     needs("view", name, "table", view.tables().values().stream().allMatch(this::lives));
     needs("view", name, "table", view.pastTables().stream().noneMatch(state::isPurged));
     needs("view", name, "view", state.views().keySet().containsAll(view.views().keySet()));
+    needs("view", name, "sequence", view.sequences().values().stream().allMatch(this::isSequence));
     needs("view", name, "tag", state.tags().keySet().containsAll(view.tags().keySet()));
   }
 
@@ -133,6 +133,10 @@ public final class Integrity {
         .filter(user -> !user.equals(User.PUBLIC) && !isUser(user))
         .forEach(user -> flaws.add("user \"%s\" has rights, but is gone".formatted(user)));
     state.consumers().forEach((name, it) -> needs("consumer", name, "user", isUser(it.user())));
+  }
+
+  private boolean isSequence(int id) {
+    return things.contains(new Securable(Securable.Kind.SEQUENCE, id));
   }
 
   private boolean isUser(String name) {

@@ -33,7 +33,7 @@ final class Repairs {
       if (draft.tables.values().stream().anyMatch(table -> uses(table, sequence))) {
         SequenceRules.put(draft, sequence.withOwner(null));
       } else {
-        SequenceRules.drop(draft, sequence, false);
+        SequenceRules.drop(draft, sequence, true);
       }
     }
     Set<Securable> things = Integrity.things(draft.state());

@@ -58,6 +58,7 @@ final class SequenceRules {
   }
 
   static void drop(Draft draft, Sequence sequence, boolean cascade) {
+    Views.makeWayFor(draft, sequence, cascade);
     for (Table table : draft.tables.values()) {
       for (var computed : table.schema().defaults().entrySet()) {
         if (table.droppedAt() == 0 && computed.getValue().uses(sequence.id())) {

@@ -3,6 +3,7 @@ package io.isochron.catalog.machine;
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.LastIds;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.IsochronException;
@@ -86,7 +87,8 @@ final class Views {
                 view.tags(),
                 schemas,
                 view.homes(),
-                view.materialized()));
+                view.materialized(),
+                view.sequences()));
     if (draft.views.values().stream().mapToLong(Views::bytes).sum() > MAX_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "all views together can take at most %d MB; drop some first".formatted(MAX_BYTES >> 20));
@@ -119,6 +121,7 @@ final class Views {
             + view.tables().size()
             + view.views().size()
             + view.tags().size()
+            + view.sequences().size()
             + view.schemas().values().stream().mapToLong(it -> it.columns().size()).sum();
     long ids = view.pastTables().size() + view.used().values().stream().mapToLong(List::size).sum();
     return view.query().length() + Integer.BYTES * ids + NAME_BYTES * names;
@@ -180,6 +183,15 @@ final class Views {
         if (view.uses(table, table.column(name))) {
           dropDependent(draft, "column \"" + name + '"', view, cascade);
         }
+      }
+    }
+  }
+
+  /** The same for a sequence that is being dropped. */
+  static void makeWayFor(Draft draft, Sequence dropped, boolean cascade) {
+    for (View view : draft.views.values()) {
+      if (view.sequences().containsValue(dropped.id())) {
+        dropDependent(draft, "sequence " + dropped.name(), view, cascade);
       }
     }
   }

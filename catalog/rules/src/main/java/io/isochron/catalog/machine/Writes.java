@@ -12,6 +12,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.Manifest;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Patch;
@@ -144,6 +145,9 @@ final class Writes {
       Table table = draft.table(id);
       // The gateway checked which changes are allowed on a state that may have been out of date.
       draft.before.rights(late.open().user()).require(Right.WRITE, table);
+      if (draft.entryFormat >= 4) {
+        requireStillMeant(draft.before, table, late);
+      }
       if (hasChanged(table, late.since(), ~late.unread())) {
         throw SqlState.TABLE_BUSY
             .error(
@@ -151,6 +155,20 @@ final class Writes {
                     .formatted(table.name(), table.lastDelta()))
             .with(TABLE, table.name());
       }
+    }
+  }
+
+  /** Refuses a late write whose name for its table would no longer lead there. */
+  private static void requireStillMeant(CatalogState state, Table table, Command.OpenLate late) {
+    Rights rights = state.rights(late.open().user());
+    String bare = state.access().bareName(table.name());
+    if (!Namespace.isTemporary(table.name())
+            && !rights.mayUse(state.access().schemaOf(table.name()))
+        || late.passedOver().stream()
+            .anyMatch(
+                it -> rights.mayUse(it) && state.hasRelation(Namespace.storedName(it, bare)))) {
+      throw SqlState.TABLE_BUSY.error(
+          "the name \"%s\" no longer means the table that it did; retry".formatted(bare));
     }
   }
 

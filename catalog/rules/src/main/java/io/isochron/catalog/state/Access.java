@@ -78,6 +78,10 @@ public record Access(
             .map(Namespace::securable);
   }
 
+  public boolean isDropped(String schema) {
+    return schemas.containsKey(schema) && findSchema(schema).isEmpty();
+  }
+
   /** The schema of this name, or an error. */
   public Securable schema(String name) {
     return findSchema(name)

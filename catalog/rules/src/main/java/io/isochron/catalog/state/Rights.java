@@ -72,6 +72,12 @@ public final class Rights {
     }
   }
 
+  /** Whether a schema exists, and the user may look names up in it. */
+  public boolean mayUse(String schema) {
+    return schema.equals(Namespace.PUBLIC)
+        || state.access().findSchema(schema).filter(it -> has(Right.USAGE, it)).isPresent();
+  }
+
   /** The names of the schemas in which the user may create things. */
   public List<String> creatableSchemas() {
     Access access = state.access();

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     transaction had created or altered, by id
  * @param homes the schema of each name that its query leaves bare, unless that is {@code public}
  * @param materialized whether engine nodes keep its groups
+ * @param sequences the id of each that its query names in a string, by that string
  */
 public record View(
     int id,
@@ -42,7 +43,8 @@ public record View(
     @Since(2) Map<String, Long> tags,
     @Since(3) Map<Integer, Schema> schemas,
     @Since(3) Map<String, String> homes,
-    @Since(3) boolean materialized) {
+    @Since(3) boolean materialized,
+    @Since(4) Map<String, Integer> sequences) {
   /** A view over tables as they were at {@code madeAt}. */
   public View(
       int id,
@@ -70,7 +72,8 @@ public record View(
         tags,
         Map.of(),
         Map.of(),
-        false);
+        false,
+        Map.of());
   }
 
   public View withId(int other) {
@@ -88,7 +91,8 @@ public record View(
         tags,
         schemas,
         homes,
-        materialized);
+        materialized,
+        sequences);
   }
 
   /** Whether its query names a column of a table, whatever either is called now. */
@@ -148,6 +152,7 @@ public record View(
         tags,
         meant,
         homes,
-        materialized);
+        materialized,
+        sequences);
   }
 }

@@ -7,6 +7,7 @@ import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.Shards;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class AutocommitWrite {
   private final InlineRows inline;
   private CommitGuard guard = CommitGuard.NONE;
   private long unread = -1;
+  private List<String> passedOver = List.of();
   private boolean neededLock;
   private @Nullable Write opened;
   private boolean ended;
@@ -82,6 +84,11 @@ public final class AutocommitWrite {
     for (int row = 0; read.id() == table && row < keys.size(); row++) {
       unread &= ~Shards.bit(read.sharding().of(keys, row));
     }
+  }
+
+  /** Notes that its statement depends on some schemas having nothing of its table's name. */
+  public void hasPassedOver(List<String> schemas) {
+    passedOver = schemas;
   }
 
   /** Takes the table in the catalog, unless it has. Its statement may go on to read any shard. */
@@ -150,7 +157,8 @@ public final class AutocommitWrite {
             user, new Command.Claim(List.of(table), null, label, false), true, 0, false, login),
         known.lastDelta(),
         unread,
-        known.stampedAt());
+        known.stampedAt(),
+        Format.written() >= 4 ? passedOver : List.of());
   }
 
   private void requireRunning() {

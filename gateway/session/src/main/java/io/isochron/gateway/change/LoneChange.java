@@ -6,6 +6,7 @@ import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.AutocommitWrite;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
@@ -156,10 +157,8 @@ public final class LoneChange {
    * that is taken from it, and whatever else the statement reads waits for a fresh state after all.
    */
   private boolean mayGuess() {
-    // The commit does not check that the user may still take their role.
-    return mayOnlyAddKeys()
-        && session.settings().role() == null
-        && session.cluster().writes().isInTouch();
+    // Before version 4, the commit checks neither the user's role nor what the name means.
+    return mayOnlyAddKeys() && Format.written() >= 4 && session.cluster().writes().isInTouch();
   }
 
   /** Returns null if a longer write holds the table, or the user has only some of WRITE. */
@@ -172,6 +171,7 @@ public final class LoneChange {
       return null;
     }
     write = session.transaction().beginUnlocked(table, known, session.settings());
+    write.hasPassedOver(session.searchPath().before(known, statement.table(), table));
     Snapshot snapshot = new Snapshot(session, parameters);
     return Changes.runAndCommit(
         session,

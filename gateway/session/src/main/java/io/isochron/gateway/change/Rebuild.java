@@ -112,6 +112,7 @@ final class Rebuild {
             .toList();
     try (LatestRows before = new LatestRows(session)) {
       held.submit(new Command.RebuildTable(old.id(), schema, cascade));
+      TemporaryTables.noteRebuilt(session, old);
       List<Expr> key =
           schema.hasHiddenKey()
               ? List.of()

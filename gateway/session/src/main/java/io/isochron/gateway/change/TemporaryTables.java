@@ -6,13 +6,11 @@ import io.isochron.catalog.state.Table;
 import io.isochron.gateway.read.SearchPath;
 import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.SessionState;
-import io.isochron.gateway.session.TemporarySchema;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** ON COMMIT and DISCARD TEMP. They block. */
@@ -26,18 +24,26 @@ public final class TemporaryTables {
       if (session.latestSavepoint() == 0) {
         forgetDropped(session, state);
       }
-      session.temporary().actions().add(new TemporarySchema.Action(id, name, onCommit));
+      session.temporary().actions().put(id, onCommit);
     }
+  }
+
+  /** The table that has taken the place of one gets its action. */
+  static void noteRebuilt(SessionState session, Table old) {
+    noteCreated(session, old.name(), actionOf(session, old));
   }
 
   /** A rollback may still bring back a table that the transaction has dropped. */
   private static void forgetDropped(SessionState session, CatalogState state) {
-    List<Table> tables =
-        Stream.of(state, session.cluster().catalog().state())
-            .flatMap(it -> own(session, it))
-            .toList();
-    List<TemporarySchema.Action> actions = session.temporary().actions();
-    actions.retainAll(tables.stream().flatMap(it -> actionOf(it, actions).stream()).toList());
+    session
+        .temporary()
+        .actions()
+        .keySet()
+        .retainAll(
+            Stream.of(state, session.cluster().catalog().state())
+                .flatMap(it -> own(session, it))
+                .map(Table::id)
+                .toList());
   }
 
   /** Drops and empties tables as part of the write that is about to commit. */
@@ -51,9 +57,7 @@ public final class TemporaryTables {
     boolean hasRows = false;
     for (Table table : own(session, state).toList()) {
       TableName name = SearchPath.qualified(state, table.name());
-      switch (actionOf(table, session.temporary().actions())
-          .map(TemporarySchema.Action::onCommit)
-          .orElse(Statement.OnCommit.PRESERVE_ROWS)) {
+      switch (actionOf(session, table)) {
         case PRESERVE_ROWS -> {}
         case DROP -> dropped.add(name);
         case DELETE_ROWS -> {
@@ -71,12 +75,8 @@ public final class TemporaryTables {
     }
   }
 
-  private static Optional<TemporarySchema.Action> actionOf(
-      Table table, List<TemporarySchema.Action> actions) {
-    return Stream.concat(
-            actions.reversed().stream().filter(it -> it.table() == table.id()),
-            actions.reversed().stream().filter(it -> it.name().equals(table.name())))
-        .findFirst();
+  private static Statement.OnCommit actionOf(SessionState session, Table table) {
+    return session.temporary().actions().getOrDefault(table.id(), Statement.OnCommit.PRESERVE_ROWS);
   }
 
   public static Result discard(SessionState session) {

@@ -76,6 +76,8 @@ public final class Undo {
   }
 
   public static Result restore(SessionState session, Statement.Restore statement) {
+    Transaction.requireWritable(session.settings());
+    var _ = Changes.take(session, statement.table());
     Undo undo = new Undo(session);
     long delta = undo.snapshot.deltaOf(statement.delta());
     Table table = ReadRules.latest(undo.state, session.searchPath(), statement.table());

@@ -11,6 +11,7 @@ import io.isochron.core.schema.Column;
 import io.isochron.gateway.read.Expansions;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.Snapshot;
+import io.isochron.gateway.read.ViewStrings;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.Planned;
@@ -66,6 +67,7 @@ public final class ViewDefinitions {
     Map<String, Integer> views = new TreeMap<>();
     Map<String, Long> tags = new TreeMap<>();
     Map<String, String> homes = new TreeMap<>();
+    Map<String, String> found = new TreeMap<>();
     Set<Integer> pastTables = new TreeSet<>();
     query
         .resolved()
@@ -75,6 +77,9 @@ public final class ViewDefinitions {
                 return;
               }
               String home = snapshot.state().access().schemaOf(relation.name());
+              if (reference.name().schema() == null) {
+                settle(found, reference.name().name(), home);
+              }
               if (reference.name().schema() == null && !home.equals(Namespace.PUBLIC)) {
                 homes.put(reference.name().name(), home);
               }
@@ -92,6 +97,16 @@ public final class ViewDefinitions {
                 views.put(view.name(), view.columns().size());
               }
             });
+    Map<String, Integer> sequences = new TreeMap<>();
+    ViewStrings.note(
+        statement.query().source().text(),
+        snapshot.state(),
+        session.searchPath(),
+        (name, home) -> {
+          settle(found, name, home);
+          homes.put(name, home);
+        },
+        sequences);
     View view =
         new View(
             0,
@@ -107,7 +122,8 @@ public final class ViewDefinitions {
             tags,
             Map.of(),
             homes,
-            materialized);
+            materialized,
+            sequences);
     Map<String, List<Column>> planned = new TreeMap<>();
     views
         .keySet()
@@ -115,6 +131,14 @@ public final class ViewDefinitions {
             name ->
                 planned.put(name, requireNonNull(snapshot.state().views().get(name)).columns()));
     return new Command.CreateView(view, statement.replace(), planned);
+  }
+
+  /** A view keeps one schema for each bare name, which may have had another at an older delta. */
+  private static void settle(Map<String, String> found, String name, String home) {
+    if (!found.computeIfAbsent(name, _ -> home).equals(home)) {
+      throw SqlState.AMBIGUOUS_ALIAS.error(
+          "\"%s\" means things in two schemas in this view; name the schemas".formatted(name));
+    }
   }
 
   /** A view that reads anything temporary is temporary itself. */

@@ -9,10 +9,14 @@ import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.StoredExpression;
 import io.isochron.executor.plan.Types;
+import io.isochron.sql.bind.StoredExpressions;
 import io.isochron.sql.lex.Renaming;
 import io.isochron.sql.statement.Statement;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -43,21 +47,28 @@ public record DefinitionTexts(CatalogObjects objects) {
 
   /** With today's names of its columns and sequences. */
   public String expression(StoredExpression stored, Table table) {
-    return Renaming.inExpression(
-        Renaming.ofTypes(
+    Map<String, String> renamed = new HashMap<>();
+    stored.columns().forEach((name, id) -> renamed.put(name, table.schema().column(id).name()));
+    renamed.entrySet().removeIf(it -> it.getKey().equals(it.getValue()));
+    IntPredicate isColumn =
+        renamed.isEmpty() ? _ -> false : StoredExpressions.columnPlaces(stored, table.schema());
+    String text =
+        Renaming.ofNames(
             stored.text(),
+            name ->
+                Optional.ofNullable(renamed.get(name.text()))
+                    .filter(_ -> isColumn.test(name.start()))
+                    .map(Statement::identifier));
+    return Renaming.ofRegclasses(
+        Renaming.ofTypes(
+            text,
             name ->
                 Optional.ofNullable(stored.types().get(name))
                     .map(new CatalogTypes(objects)::sqlName)),
-        name ->
-            Optional.ofNullable(stored.columns().get(name))
-                .map(id -> table.schema().column(id).name())
-                .filter(now -> !now.equals(name))
-                .map(Statement::identifier),
         string ->
             Optional.ofNullable(stored.sequences().get(string))
                 .flatMap(objects.state().sequences()::find)
-                .map(it -> literal(objects.sqlName(it.name()))));
+                .map(it -> objects.sqlName(it.name())));
   }
 
   /** One column's name, or for column 0 the whole statement. */

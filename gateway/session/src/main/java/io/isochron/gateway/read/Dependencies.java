@@ -119,6 +119,9 @@ final class Dependencies {
     view.allTables()
         .distinct()
         .forEach(id -> add(rule, Part.relation(CatalogObjects.tableOid(id)), "n"));
+    view.sequences().values().stream()
+        .distinct()
+        .forEach(id -> add(rule, Part.relation(CatalogObjects.sequenceOid(id)), "n"));
     view.views().keySet().stream()
         .flatMap(name -> Stream.ofNullable(objects.state().views().get(name)))
         .forEach(read -> add(rule, Part.relation(CatalogObjects.viewOid(read.id())), "n"));

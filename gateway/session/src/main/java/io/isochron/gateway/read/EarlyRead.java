@@ -174,7 +174,7 @@ abstract class EarlyRead<T> {
             && delta >= table.floor()
             && table.existsAt(delta)
             && table.nameAt(delta).equals(planned.name())
-            && session.searchPath().stillMeans(state, written, planned.name())
+            && session.searchPath().stillMeans(state, written, planned.name(), delta)
             && table.schemaAt(delta).equals(planned.schema())
         ? table
         : null;

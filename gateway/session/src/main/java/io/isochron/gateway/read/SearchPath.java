@@ -7,6 +7,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.session.TemporarySchema;
 import io.isochron.sql.Tables;
@@ -14,6 +15,7 @@ import io.isochron.sql.lex.UserTypes;
 import io.isochron.sql.statement.TableName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -30,10 +32,14 @@ public record SearchPath(
 
   /** The listed schemas that exist and that the user may use. */
   List<String> schemas(CatalogState state) {
+    return schemas(it -> mayUse(state, it));
+  }
+
+  private List<String> schemas(Predicate<String> counts) {
     List<String> schemas = new ArrayList<>(listed.size());
     for (String item : listed) {
       String schema = item.equals("$user") ? user : item;
-      if (mayUse(state, schema) && !schemas.contains(schema)) {
+      if (counts.test(schema) && !schemas.contains(schema)) {
         schemas.add(schema);
       }
     }
@@ -42,11 +48,25 @@ public record SearchPath(
 
   /** The same with the session's temporary schema, which comes first unless it is listed. */
   List<String> searched(CatalogState state) {
-    List<String> schemas = schemas(state);
+    return searched(it -> mayUse(state, it));
+  }
+
+  /** The schemas, existing or not, in which a relation would take a name away from a table. */
+  public List<String> before(CatalogState state, TableName name, Table table) {
+    String home = state.access().schemaOf(table.name());
+    return name.schema() != null
+        ? List.of()
+        : searched(it -> !it.equals(TableName.TEMPORARY)).stream()
+            .takeWhile(it -> !it.equals(home))
+            .toList();
+  }
+
+  private List<String> searched(Predicate<String> counts) {
+    List<String> schemas = schemas(counts);
     String own = temporary.name();
     if (own != null) {
       List<String> before = listed.subList(0, Math.max(0, listed.indexOf(TableName.TEMPORARY)));
-      schemas.add(new SearchPath(before, user, database, temporary).schemas(state).size(), own);
+      schemas.add(new SearchPath(before, user, database, temporary).schemas(counts).size(), own);
     }
     return schemas;
   }
@@ -67,12 +87,7 @@ public record SearchPath(
   }
 
   private boolean mayUse(CatalogState state, String schema) {
-    return schema.equals(Namespace.PUBLIC)
-        || state
-            .access()
-            .findSchema(schema)
-            .filter(it -> state.rights(user).has(Right.USAGE, it))
-            .isPresent();
+    return state.rights(user).mayUse(schema);
   }
 
   /**
@@ -98,6 +113,42 @@ public record SearchPath(
         .filter(it -> !it.equals(Securable.SCHEMA))
         .ifPresent(it -> state.rights(user).require(Right.USAGE, it));
     return inSchema(state, schema, name.name());
+  }
+
+  /**
+   * As {@link #find}, for a read at a delta. Only tables have a past, so all else counts as it is.
+   *
+   * @param isOwn the stored names that the reader's own transaction has defined
+   */
+  String findAt(CatalogState state, TableName name, long delta, Predicate<String> isOwn) {
+    return find(
+        state,
+        name.schema() != null
+            ? name
+            : schemaAt(state, name.name(), delta, isOwn)
+                .map(it -> new TableName(it, name.name()))
+                .orElse(name));
+  }
+
+  private Optional<String> schemaAt(
+      CatalogState state, String name, long delta, Predicate<String> isOwn) {
+    for (String schema : searched(it -> mayUse(state, it) || state.access().isDropped(it))) {
+      String stored = Namespace.storedName(schema, name);
+      boolean found;
+      if (Namespace.isTemporary(stored) || isOwn.test(stored)) {
+        found = state.hasRelation(stored);
+      } else if (state.access().isDropped(schema)) {
+        found = state.table(stored, delta).filter(state.rights(user)::sees).isPresent();
+      } else {
+        found =
+            state.table(stored, delta).isPresent()
+                || state.hasRelation(stored) && state.table(stored, state.lastDelta()).isEmpty();
+      }
+      if (found) {
+        return Optional.of(schema);
+      }
+    }
+    return Optional.empty();
   }
 
   /** The types that a definition's names mean. */
@@ -136,7 +187,7 @@ public record SearchPath(
   }
 
   /** Whether a name that has meant a table, perhaps to another session, does so here. Quick. */
-  boolean stillMeans(CatalogState state, TableName name, String stored) {
+  boolean stillMeans(CatalogState state, TableName name, String stored, long delta) {
     Access access = state.access();
     if (name.schema() != null) {
       return isOwnDatabase(name) && mayUse(state, name.schema());
@@ -145,7 +196,9 @@ public record SearchPath(
         && !Namespace.isTemporary(stored)) {
       return listed.contains(Namespace.PUBLIC);
     }
-    return schemaOfBare(state, name.name(), state::hasRelation).equals(access.schemaOf(stored));
+    String schema = access.schemaOf(stored);
+    return !access.isDropped(schema)
+        && schemaAt(state, name.name(), delta, _ -> false).equals(Optional.of(schema));
   }
 
   /** The stored name of a thing that is being created. */

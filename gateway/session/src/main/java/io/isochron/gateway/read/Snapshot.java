@@ -313,7 +313,10 @@ public final class Snapshot implements Tables {
     }
     String name = storedName(reference);
     Sequence sequence = state().sequences().byName().get(name);
-    if (sequence != null && reference.isLatest() && !reference.written()) {
+    if (sequence != null
+        && reference.isLatest()
+        && !reference.written()
+        && !meansTable(reference, name)) {
       require(reference, sequence.securable());
       return BuiltIns.ofSequence(sequence);
     }
@@ -324,7 +327,7 @@ public final class Snapshot implements Tables {
       ZoneId zone = view.zone() == null ? null : ZoneId.of(view.zone());
       return new View(
           name,
-          view.query(),
+          ViewStrings.queryOf(view, state()),
           view.columns(),
           seenBy(view, view.materialized() ? namedDelta(reference) : null),
           barrier,
@@ -342,7 +345,12 @@ public final class Snapshot implements Tables {
     TableName name = reference.name();
     var holder = holder(reference);
     if (holder == null) {
-      return session.searchPath().find(state(), name);
+      Long at = reference.written() ? null : pastDelta(reference);
+      return at == null
+          ? session.searchPath().find(state(), name)
+          : session
+              .searchPath()
+              .findAt(state(), name, at, it -> reference.isLatest() && readsAltered(it));
     }
     String home = holder.homes().getOrDefault(name.name(), Namespace.PUBLIC);
     String written =
@@ -354,6 +362,20 @@ public final class Snapshot implements Tables {
     return id != null && (reference.isLatest() || holder.materialized())
         ? nameOf(id, namedDelta(reference))
         : written;
+  }
+
+  /** The last delta that a reference reads; null if that is the latest, or is not known yet. */
+  private @Nullable Long pastDelta(Reference reference) {
+    Long last;
+    if (reference.isLatest()) {
+      last = delta;
+    } else if (reference.period().isChanges()
+        && (parameters != null || !reference.hasParameter())) {
+      last = evaluate(reference.arguments().getLast(), DataType.BIGINT);
+    } else {
+      last = namedDelta(reference);
+    }
+    return last != null && last < state().lastDelta() ? last : null;
   }
 
   /**
@@ -397,19 +419,17 @@ public final class Snapshot implements Tables {
    * view, a name keeps the meaning that it had to its writer.
    */
   private boolean meansView(Reference reference, String name) {
-    if (!reference.isLatest()) {
-      Long at =
-          requireNonNull(state().views().get(name)).materialized() ? namedDelta(reference) : null;
-      return at == null ? !state().tableIds().containsKey(name) : state().table(name, at).isEmpty();
-    }
     var holder = holder(reference);
-    return holder == null
-        ? state()
-            .table(
-                name,
-                readsAltered(name) || lacksLatest && delta == null ? state().lastDelta() : delta())
-            .isEmpty()
-        : holder.views().containsKey(name);
+    return holder == null ? !meansTable(reference, name) : holder.views().containsKey(name);
+  }
+
+  /** Whether a table had a name at the delta that is read, or at any if that is not known yet. */
+  private boolean meansTable(Reference reference, String name) {
+    if (parameters == null && reference.hasParameter()) {
+      return !spansNamed(name).isEmpty();
+    }
+    Long at = reference.isLatest() && readsAltered(name) ? null : pastDelta(reference);
+    return at != null && state().table(name, at).isPresent();
   }
 
   /**
@@ -584,18 +604,20 @@ public final class Snapshot implements Tables {
 
   /** Each set of columns of each table that has had a name, newest first. */
   private List<Span> everMeant(String name) {
-    List<Span> all =
-        state().tables().values().stream()
-            .flatMap(
-                table ->
-                    table.schemas().stream().map(it -> new Span(table, it.since(), it.since())))
-            .filter(span -> span.table.nameAt(span.last).equals(name))
-            .sorted(Comparator.comparingLong(Span::last))
-            .toList();
+    List<Span> all = spansNamed(name);
     if (all.isEmpty()) {
       throw ReadRules.undefined(name);
     }
     return all.reversed();
+  }
+
+  private List<Span> spansNamed(String name) {
+    return state().tables().values().stream()
+        .flatMap(
+            table -> table.schemas().stream().map(it -> new Span(table, it.since(), it.since())))
+        .filter(span -> span.table.nameAt(span.last).equals(name))
+        .sorted(Comparator.comparingLong(Span::last))
+        .toList();
   }
 
   Span span(String name, TableRef.Period period, long... arguments) {

@@ -31,7 +31,8 @@ record ViewText(CatalogObjects objects, Tables tables, View view) {
     changed.entrySet().removeIf(it -> !hasChanged(it.getKey(), it.getValue()));
     String query =
         Renaming.ofRelations(
-            Renaming.ofTypes(view.query(), this::type), name -> relation(name, changed.keySet()));
+            Renaming.ofTypes(ViewStrings.queryOf(view, objects.state()), this::type),
+            name -> relation(name, changed.keySet()));
     if (changed.isEmpty() && namesItsColumns()) {
       return " " + query + ";";
     }

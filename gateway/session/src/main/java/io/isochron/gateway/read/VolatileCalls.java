@@ -41,7 +41,7 @@ public record VolatileCalls(SessionState session) {
     return sequenceNamed(session, state, nameIn(literal));
   }
 
-  private static TableName nameIn(String literal) {
+  static TableName nameIn(String literal) {
     Tokens tokens = new Source(literal, 0).tokens();
     List<String> parts = new ArrayList<>();
     do {

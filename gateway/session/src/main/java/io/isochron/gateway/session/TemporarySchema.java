@@ -3,8 +3,8 @@ package io.isochron.gateway.session;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.sql.statement.Statement;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +12,9 @@ import org.jspecify.annotations.Nullable;
  * name says which run of which gateway it belongs to, and is never used again.
  */
 public final class TemporarySchema {
-  /** A rename keeps a table's id, and a rebuild its name. */
-  public record Action(int table, String name, Statement.OnCommit onCommit) {}
 
   private final Cluster cluster;
-  private final List<Action> actions = new ArrayList<>();
+  private final Map<Integer, Statement.OnCommit> actions = new HashMap<>();
   private volatile @Nullable String name;
 
   TemporarySchema(Cluster cluster) {
@@ -57,11 +55,14 @@ public final class TemporarySchema {
 
   public boolean actsOnCommit() {
     return name != null
-        && actions.stream().anyMatch(it -> it.onCommit != Statement.OnCommit.PRESERVE_ROWS);
+        && actions.values().stream().anyMatch(it -> it != Statement.OnCommit.PRESERVE_ROWS);
   }
 
-  /** For each of its tables, oldest first, what a commit does to it. Some may be gone. */
-  public List<Action> actions() {
+  /**
+   * What a commit does to each of its tables, by id. Some may be gone, and a table that never
+   * committed leaves its id to another, so each new table must be put here.
+   */
+  public Map<Integer, Statement.OnCommit> actions() {
     return actions;
   }
 }

@@ -623,7 +623,21 @@ public final class Transaction {
     if (!joins(settings)) {
       return claim(List.of(table), false, settings).stream(table);
     }
-    return inTurn(List.of(), settings, () -> joined.stream(table, snapshot, explicit, settings));
+    try {
+      return inTurn(
+          List.of(),
+          settings,
+          () -> {
+            awaited = List.of(table);
+            return joined.stream(table, snapshot, explicit, settings);
+          });
+    } catch (IsochronException e) {
+      throw e.state() != SqlState.UNDEFINED_TABLE
+          ? e
+          : SqlState.ROLLED_BACK.error(
+              "the table was rebuilt or dropped while the statement waited for it; run the write again",
+              e);
+    }
   }
 
   /** Begins changes that none of its statements will read, to a table that its own write holds. */

@@ -3,7 +3,9 @@ package io.isochron.sql.bind;
 import io.isochron.core.error.SqlState;
 import io.isochron.executor.plan.Expr;
 import io.isochron.sql.Tables;
+import io.isochron.sql.lex.Token;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +21,7 @@ public final class ColumnUses {
 
   private final Map<Expr.Input, String> missing = new HashMap<>();
   private final List<Origin> named = new ArrayList<>();
+  private final BitSet places = new BitSet();
 
   /** Each column that is the {@code sys_from} of a table's current rows, with the table's id. */
   private final Map<Expr.Input, Integer> sysFroms = new HashMap<>();
@@ -46,6 +49,17 @@ public final class ColumnUses {
   Expr.Input missing(Expr.Input column, String name) {
     missing.put(column, name);
     return column;
+  }
+
+  /** The same as {@link #note(Expr.Input)}, for a name that begins at a token. */
+  Expr.Input note(Expr.Input column, Token name) {
+    places.set(name.start());
+    return note(column);
+  }
+
+  /** Whether the name of a column begins at an offset, in a statement that is one text. */
+  boolean isNamedAt(int offset) {
+    return places.get(offset);
   }
 
   /** Notes that the statement names a column, and returns it. */

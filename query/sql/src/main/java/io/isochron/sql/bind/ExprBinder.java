@@ -133,7 +133,7 @@ final class ExprBinder {
     }
     return switch (node) {
       case SqlIdentifier id when !id.isStar() ->
-          queries.binding.uses().note(scope.column(id.names));
+          queries.binding.uses().note(scope.column(id.names), syntax.tokenOf(id));
       case SqlLiteral _ when SqlUtil.isNullLiteral(node, false) -> Exprs.untyped(null);
       case SqlCase choice -> choice(choice);
       case SqlCall call when call.isA(SqlKind.QUERY) -> queries.workspace.scalar(column(call));

@@ -206,7 +206,7 @@ final class FromBinder {
     List<Range> ranges = new ArrayList<>(left.ranges());
     for (Range range : right.ranges()) {
       String name = range.name();
-      if (!name.isEmpty() && ranges.stream().anyMatch(it -> it.name().equals(name))) {
+      if (!name.isEmpty() && ranges.stream().anyMatch(range::clashesWith)) {
         throw SqlState.DUPLICATE_ALIAS.error(
             "table name \"" + name + "\" specified more than once");
       }

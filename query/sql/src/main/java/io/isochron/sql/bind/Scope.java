@@ -39,6 +39,12 @@ record Scope(
       this(null, name, columns, hidden, key);
     }
 
+    /** Tables of one name can be told apart by their schemas. */
+    boolean clashesWith(Range other) {
+      return name.equals(other.name)
+          && (schema == null || other.schema == null || schema.equals(other.schema));
+    }
+
     Stream<Field> all() {
       return Stream.concat(columns.stream(), hidden.stream());
     }
@@ -95,11 +101,15 @@ record Scope(
     }
     String name = path.get(path.size() - 2);
     for (Scope scope = this; scope != null; scope = scope.outer) {
-      for (Range range : scope.ranges) {
-        if (range.name().equals(name)
-            && (path.size() == 2 || path.getFirst().equals(range.schema()))) {
-          return range;
-        }
+      List<Range> named =
+          scope.ranges.stream()
+              .filter(it -> it.name().equals(name))
+              .filter(it -> path.size() == 2 || path.getFirst().equals(it.schema()))
+              .toList();
+      if (named.size() > 1) {
+        throw SqlState.AMBIGUOUS_ALIAS.error("table reference \"" + name + "\" is ambiguous");
+      } else if (!named.isEmpty()) {
+        return named.getFirst();
       }
     }
     throw SqlState.UNDEFINED_TABLE.error("missing FROM-clause entry for table \"" + name + '"');

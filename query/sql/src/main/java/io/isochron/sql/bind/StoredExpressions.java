@@ -1,7 +1,5 @@
 package io.isochron.sql.bind;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
@@ -19,19 +17,20 @@ import io.isochron.sql.lex.UserTypes;
 import io.isochron.sql.statement.Source;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 
 /** Binds the expressions in a table's definition: its defaults and its conditions. */
 public final class StoredExpressions {
+  private static final String OPENING = "select (";
+
   private StoredExpressions() {}
 
   /**
@@ -90,13 +89,16 @@ public final class StoredExpressions {
 
   /** A condition over the columns that it reads, in the order in which it lists them. */
   public static Expr condition(StoredExpression stored, List<DataType> types) {
+    return condition(stored, types, alone(stored));
+  }
+
+  private static Expr condition(StoredExpression stored, List<DataType> types, Binding binding) {
     List<Column> columns = new ArrayList<>();
     stored
         .columns()
         .forEach(
             (name, id) ->
                 columns.add(new Column(id, name, types.get(columns.size()), false, null)));
-    Binding binding = alone(stored);
     return Exprs.condition(
         bind(stored.text(), rows(columns, binding), "check constraints", binding), "CHECK");
   }
@@ -125,42 +127,18 @@ public final class StoredExpressions {
         bind(text, rows(List.of(), binding), "DEFAULT expressions", binding), column);
   }
 
-  /**
-   * An expression's text under today's names.
-   *
-   * @param columns gives a column's name as SQL, by its id
-   * @param sequences the same for a sequence
-   */
-  public static String shown(
-      StoredExpression stored, IntFunction<String> columns, IntFunction<String> sequences) {
-    List<Token> names = new ArrayList<>(sequenceNames(stored.text()));
-    Tokens tokens = new Source(stored.text(), 0).tokens();
-    for (boolean afterCast = false; !tokens.atEnd(); ) {
-      Token token = tokens.next();
-      if (token.isName()
-          && stored.columns().containsKey(token.text())
-          && !afterCast
-          && !tokens.at("(")
-          && tokens.peek().kind() != Token.Kind.STRING) {
-        names.add(token);
-      }
-      afterCast = token.is("::") || token.is("as");
+  /** Tells the offsets in a condition's text at which it names a column of its table. */
+  public static IntPredicate columnPlaces(StoredExpression stored, Schema schema) {
+    if (stored.columns().isEmpty()) {
+      return _ -> false;
     }
-    names.removeIf(
-        it -> it.kind() == Token.Kind.STRING && !stored.sequences().containsKey(it.text()));
-    names.sort(Comparator.comparingInt(Token::start));
-    return replaced(
-        stored.text(),
-        names,
-        token -> {
-          if (token.isName()) {
-            return columns.apply(requireNonNull(stored.columns().get(token.text())));
-          }
-          String name = sequences.apply(requireNonNull(stored.sequences().get(token.text())));
-          return "'"
-              + name.replace("'", "''")
-              + (stored.text().startsWith("::", token.end()) ? "'" : "'::regclass");
-        });
+    Binding binding = alone(stored);
+    var _ =
+        condition(
+            stored,
+            stored.columns().values().stream().map(id -> schema.column(id).type()).toList(),
+            binding);
+    return offset -> binding.uses().isNamedAt(OPENING.length() + offset);
   }
 
   private static Binding alone(StoredExpression stored) {
@@ -184,7 +162,7 @@ public final class StoredExpressions {
 
   private static Expr bind(String text, FromBinder.From rows, String clause, Binding binding) {
     QueryBinder queries =
-        new QueryBinder(binding, binding.parse(new Source("select (" + text + ")", 0).tokens()));
+        new QueryBinder(binding, binding.parse(new Source(OPENING + text + ")", 0).tokens()));
     SqlNode expression = ((SqlSelect) queries.syntax.root()).getSelectList().getFirst();
     return new ExprBinder(queries, Scope.EMPTY.inner(rows.ranges(), rows.columns()), clause)
         .bind(expression);

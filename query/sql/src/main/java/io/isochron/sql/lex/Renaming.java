@@ -16,6 +16,8 @@ public final class Renaming {
       Keywords.of(
           "where group having window order limit offset fetch union intersect except select values");
 
+  private static final Set<String> OF_SEQUENCES = Keywords.of("nextval currval setval");
+
   /** The clause that a level of parentheses is in. */
   private enum Clause {
     SELECT_LIST,
@@ -33,28 +35,38 @@ public final class Renaming {
     tokens = new Tokens(new Lexer(text, 0));
   }
 
-  /** Replaces the names of columns, and the strings that name relations, with SQL text. */
-  public static String inExpression(
-      String text,
-      Function<String, Optional<String>> column,
-      Function<String, Optional<String>> relation) {
+  /** Replaces some of the names in an expression with SQL text. */
+  public static String ofNames(String text, Function<Token, Optional<String>> name) {
     Renaming it = new Renaming(text);
-    for (boolean isType = false; !it.tokens.atEnd(); ) {
+    while (!it.tokens.atEnd()) {
       Token token = it.tokens.next();
-      if (token.kind() == Token.Kind.STRING) {
-        it.write(
-            token,
-            relation
-                .apply(token.text())
-                .map(name -> it.tokens.at("::") ? name : name + "::regclass"));
-      } else {
-        it.write(
-            token,
-            token.isName() && !isType && !it.tokens.at("(")
-                ? column.apply(token.text())
-                : Optional.empty());
+      it.write(token, token.isName() ? name.apply(token) : Optional.empty());
+    }
+    return it.out.toString().strip();
+  }
+
+  /**
+   * Replaces the strings that name relations: as a {@code regclass}, or for a sequence's function.
+   */
+  public static String ofRegclasses(String text, Function<String, Optional<String>> relation) {
+    Renaming it = new Renaming(text);
+    for (int argument = -1; !it.tokens.atEnd(); ) {
+      if (it.tokens.peek().isAny(OF_SEQUENCES) && it.tokens.peek(1).is("(")) {
+        argument = it.tokens.peek(2).start();
       }
-      isType = token.is("::");
+      Token token = it.tokens.next();
+      boolean isCast = it.tokens.at("::");
+      boolean namesRelation =
+          it.tokens.at("::", "regclass")
+              || it.tokens.at("::", "pg_catalog", ".", "regclass")
+              || token.start() == argument && (isCast || it.tokens.at(")") || it.tokens.at(","));
+      it.write(
+          token,
+          token.kind() == Token.Kind.STRING && namesRelation
+              ? relation
+                  .apply(token.text())
+                  .map(name -> "'" + name.replace("'", "''") + (isCast ? "'" : "'::regclass"))
+              : Optional.empty());
     }
     return it.out.toString().strip();
   }

@@ -16,6 +16,7 @@ import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.avatica.util.Quoting;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDynamicParam;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSampleSpec;
@@ -204,6 +205,17 @@ public final class Syntax {
   /** Makes an error point at a node, unless it points somewhere already. */
   public IsochronException locate(IsochronException error, SqlNode node) {
     return lexer.locate(error, first(node).start());
+  }
+
+  /** The token of a name's first part. The name's own place takes in any parentheses around it. */
+  public Token tokenOf(SqlIdentifier name) {
+    SqlParserPos place = name.getParserPosition();
+    for (int line = place.getLineNum(); line <= place.getEndLineNum(); line++) {
+      if (text.token(line).text().equals(name.names.getFirst())) {
+        return text.token(line);
+      }
+    }
+    return first(name);
   }
 
   private Token first(SqlNode node) {

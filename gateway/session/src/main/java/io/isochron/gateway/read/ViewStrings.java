@@ -1,0 +1,82 @@
+package io.isochron.gateway.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Sequence;
+import io.isochron.catalog.state.View;
+import io.isochron.core.bytes.Format;
+import io.isochron.core.error.IsochronException;
+import io.isochron.sql.lex.Renaming;
+import io.isochron.sql.statement.Statement;
+import io.isochron.sql.statement.TableName;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/** The strings in a view's query that name relations, such as the argument of {@code nextval}. */
+public final class ViewStrings {
+  private ViewStrings() {}
+
+  /**
+   * Adds what they mean on a writer's path to a new view's {@link View#homes} and {@link
+   * View#sequences}.
+   */
+  public static void note(
+      String query,
+      CatalogState state,
+      SearchPath path,
+      BiConsumer<String, String> homes,
+      Map<String, Integer> sequences) {
+    var _ =
+        Renaming.ofRegclasses(
+            query,
+            string -> {
+              nameIn(string)
+                  .ifPresent(
+                      name -> {
+                        String stored = path.find(state, name);
+                        Sequence sequence = state.sequences().byName().get(stored);
+                        if (sequence != null && Format.written() >= 4) {
+                          sequences.put(string, sequence.id());
+                        } else if (name.schema() == null && state.hasRelation(stored)) {
+                          homes.accept(name.name(), state.access().schemaOf(stored));
+                        }
+                      });
+              return Optional.empty();
+            });
+  }
+
+  /** A view's query, with strings that mean on any path what they did to its writer. */
+  static String queryOf(View view, CatalogState state) {
+    if (view.homes().isEmpty() && view.sequences().isEmpty()) {
+      return view.query();
+    }
+    return Renaming.ofRegclasses(
+        view.query(),
+        string ->
+            Optional.ofNullable(view.sequences().get(string))
+                .flatMap(state.sequences()::find)
+                .map(it -> SearchPath.qualified(state, it.name()))
+                .or(
+                    () ->
+                        nameIn(string)
+                            .filter(
+                                it -> it.schema() == null && view.homes().containsKey(it.name()))
+                            .map(it -> new TableName(view.homes().get(it.name()), it.name())))
+                .map(
+                    it ->
+                        Statement.identifier(requireNonNull(it.schema()))
+                            + "."
+                            + Statement.identifier(it.name())));
+  }
+
+  /** Nothing for a built-in relation, or for a string that is no name, such as an oid. */
+  private static Optional<TableName> nameIn(String string) {
+    try {
+      return Optional.of(VolatileCalls.nameIn(string)).filter(it -> BuiltIns.find(it) == null);
+    } catch (IsochronException _) {
+      return Optional.empty();
+    }
+  }
+}
