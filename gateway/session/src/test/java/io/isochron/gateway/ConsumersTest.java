@@ -154,4 +154,37 @@ class ConsumersTest extends GatewayTest {
     one.run("DROP CONSUMER #");
     one.run("DROP USER #_u");
   }
+
+  @Test
+  void aWiderTypeThatPrintsValuesOtherwiseHasEveryRowSentAgain() throws SQLException {
+    long made = one.commit("CREATE TABLE #_w (code CHAR(5) PRIMARY KEY, r REAL[], n INT)");
+    one.run("CREATE CONSUMER # FOR TABLE #_w AFTER DELTA " + made);
+    for (String change :
+        List.of("code TYPE CHAR(6)", "code TYPE TEXT", "r TYPE FLOAT8[]", "n TYPE BIGINT")) {
+      one.run("ALTER TABLE #_w ALTER " + change);
+    }
+    assertThat(peek("#")).isEqualTo("rebuild rebuild rebuild alter latest");
+  }
+
+  @Test
+  void theOffsetsOfIngestBelongToTheWritersOfItsTable() throws SQLException {
+    String label =
+        "'ingest x (y) into %s from partition 0 ' || chr(35) || "
+            .formatted(one.run("SELECT table_origin('#')"));
+    String commit =
+        "BEGIN; SELECT set_config('label', "
+            + label
+            + "%d, true); SET LOCAL fingerprint = '7'; SELECT write_id(); COMMIT";
+    String read = "SELECT fingerprint FROM sys.deltas WHERE label = " + label + 1;
+    one.run(commit.formatted(1));
+    one.run("CREATE USER #_u");
+    one.run("CREATE TABLE #_own (id INT)");
+    one.run("GRANT ALL ON #_own TO #_u");
+    two.run("SET ROLE #_u");
+    assertThat(two.run(read)).isEmpty();
+    two.refuses(SqlState.NOT_PERMITTED, commit.formatted(2));
+    two.run("ROLLBACK");
+    one.run("GRANT SELECT, INSERT, UPDATE, DELETE ON # TO #_u");
+    assertThat(two.run(read)).isEqualTo("7");
+  }
 }

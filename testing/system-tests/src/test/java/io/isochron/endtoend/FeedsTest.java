@@ -34,6 +34,8 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -93,7 +95,9 @@ class FeedsTest extends OnCluster {
     assertThat(process.isAlive()).as(Files.readString(folder.resolve("log"))).isTrue();
   }
 
-  private void produce(String topic, int partition, List<String> values) {
+  private void produce(String topic, int partition, List<String> values, String... headers) {
+    List<Header> all =
+        Stream.of(headers).<Header>map(it -> new RecordHeader(it, new byte[0])).toList();
     try (var producer =
         new KafkaProducer<>(
             Map.of(
@@ -102,7 +106,10 @@ class FeedsTest extends OnCluster {
             new StringSerializer())) {
       List<Future<?>> sent = new ArrayList<>();
       values.forEach(
-          value -> sent.add(producer.send(new ProducerRecord<>(topic, partition, null, value))));
+          value ->
+              sent.add(
+                  producer.send(
+                      new ProducerRecord<String, String>(topic, partition, null, value, all))));
       producer.flush();
       assertThat(sent).allSatisfy(it -> assertThat(it).succeedsWithin(Duration.ofMinutes(1)));
     }
@@ -285,6 +292,50 @@ class FeedsTest extends OnCluster {
     assertThat(first.rows("SELECT step FROM steps WHERE id = 4")).containsExactly("delivered");
   }
 
+  @Test
+  void aRowKeepsItsLargeValuesThroughChangesOfKeyInAnyPartitions() throws Exception {
+    first.run("CREATE TABLE moved (id INT PRIMARY KEY, body TEXT)");
+    String event = "{'op':'%s','%s':{'id':%d,'body':%s},'source':{'lsn':%d}}".replace('\'', '"');
+    String unlogged = "\"__debezium_unavailable_value\"";
+    produce("moved", 2, List.of(event.formatted("c", "after", 0, "\"a,\\n\\\"b\"", 0)));
+    int[] partitions = {2, 0, 0, 1, 0};
+    for (int id = 1; id < partitions.length; id++) {
+      produce(
+          "moved",
+          partitions[id - 1],
+          List.of(event.formatted("d", "before", id - 1, "null", id)),
+          "__debezium.newkey");
+      produce("moved", partitions[id], List.of(event.formatted("c", "after", id, unlogged, id)));
+    }
+    String ingest = "ingest moved --from kafka:/moved --format debezium --once --interval 1min";
+    run(ingest).succeeded();
+    assertThat(first.rows("SELECT * FROM moved")).containsExactly("4,a,\n\"b");
+    produce("moved", 0, List.of(event.formatted("c", "after", 9, unlogged, 9)));
+    assertThat(run(ingest).failed()).contains("REPLICA IDENTITY FULL");
+  }
+
+  @Test
+  void aRowStaysInItsPartitionThroughARenameOfItsKey() throws Exception {
+    first.run(
+        "CREATE TABLE lanes (code INT PRIMARY KEY, id INT)",
+        "INSERT INTO lanes SELECT g, g FROM generate_series(1, 20) g",
+        "ALTER TABLE lanes RENAME code TO lane");
+    long last = first.commit("DELETE FROM lanes");
+    run("follow lanes --name lanes --to kafka:/lanes --until-delta " + last).succeeded();
+    for (int partition = 0; partition < 3; partition++) {
+      List<String> events = events("lanes", partition, last);
+      assertThat(ids(events, "delete")).isNotEmpty().isEqualTo(ids(events, "insert"));
+    }
+  }
+
+  private static List<String> ids(List<String> events, String op) {
+    return events.stream()
+        .filter(it -> it.contains(op))
+        .map(it -> it.replaceAll(".*\"id\":(\\d+).*", "$1"))
+        .sorted()
+        .toList();
+  }
+
   private void awaitRows(Process ingest, String table, int rows) throws Exception {
     while (first.number("SELECT count(*) FROM " + table) < rows) {
       requireAlive(ingest);
@@ -425,6 +476,17 @@ class FeedsTest extends OnCluster {
 
   /** The rows that a topic's committed events build, each partition by itself. */
   private List<String> followed(String topic, long through) {
+    List<String> rows = new ArrayList<>();
+    for (int partition = 0; partition < 3; partition++) {
+      FollowedCopy copy = new FollowedCopy();
+      events(topic, partition, through).forEach(copy::apply);
+      rows.addAll(copy.rows());
+    }
+    return rows;
+  }
+
+  /** A partition's committed events, at least up to the end of a delta. */
+  private List<String> events(String topic, int partition, long through) {
     Map<String, Object> settings =
         Map.of(
             "bootstrap.servers",
@@ -433,18 +495,20 @@ class FeedsTest extends OnCluster {
             "read_committed",
             "auto.offset.reset",
             "earliest");
-    List<String> rows = new ArrayList<>();
+    List<String> events = new ArrayList<>();
     try (var consumer =
         new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-      for (int partition = 0; partition < 3; partition++) {
-        consumer.assign(List.of(new TopicPartition(topic, partition)));
-        FollowedCopy copy = new FollowedCopy();
-        while (copy.ended() < through) {
-          consumer.poll(Duration.ofSeconds(1)).forEach(record -> copy.apply(record.value()));
+      consumer.assign(List.of(new TopicPartition(topic, partition)));
+      FollowedCopy ends = new FollowedCopy();
+      while (ends.ended() < through) {
+        for (var record : consumer.poll(Duration.ofSeconds(1))) {
+          events.add(record.value());
+          if (record.value().contains("\"op\":\"end\"")) {
+            ends.apply(record.value());
+          }
         }
-        rows.addAll(copy.rows());
       }
     }
-    return rows;
+    return events;
   }
 }

@@ -1,12 +1,20 @@
 package io.isochron.endtoend;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.raft.Recovery;
+import io.isochron.feeds.follow.Event;
+import io.isochron.feeds.follow.Follow;
+import io.isochron.feeds.follow.Outlet;
+import io.isochron.feeds.follow.Registration;
+import io.isochron.feeds.follow.TableFollower;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.MethodOrderer;
@@ -168,6 +176,8 @@ class RecoveryTest extends OnRecoveredCluster {
                 "SELECT count(*), sum(n) FROM changes('t', %d, %d)".formatted(kept, next)))
         .containsExactly("500,1500");
 
+    assertThat(sentToOneThatHas(lost, next).getFirst())
+        .contains("\"op\":\"recovery\"", "\"previous_delta\":" + kept + "}");
     FollowedCopy copy = new FollowedCopy();
     String events =
         Run.of(cluster.folder(), ".", "follow", "t", "--name", "c", "--until-delta", "" + next)
@@ -185,5 +195,37 @@ class RecoveryTest extends OnRecoveredCluster {
 
     first.run("ALTER TABLE t SET (retain_history = '3 deltas')");
     awaitNoRow("SELECT 1 FROM sys.tables WHERE table_name = 't' AND oldest_delta <> " + kept);
+  }
+
+  /** The events for an outlet that keeps its own position, as Kafka does. */
+  private List<String> sentToOneThatHas(long reached, long until) throws SQLException {
+    List<String> sent = new CopyOnWriteArrayList<>();
+    Outlet outlet =
+        new Outlet() {
+          @Override
+          public long open(Registration consumer) {
+            return reached;
+          }
+
+          @Override
+          public boolean isKeyed() {
+            return false;
+          }
+
+          @Override
+          public void send(List<Event> events) {
+            events.forEach(it -> sent.add(new String(it.json(), UTF_8)));
+          }
+
+          @Override
+          public void commit(long delta) {}
+
+          @Override
+          public void close() {}
+        };
+    Follow follow = new Follow(List.of("t"), "ahead", null, until, null, 1);
+    new TableFollower(follow, outlet, cluster.connection(), _ -> {}).run();
+    first.run("DROP CONSUMER ahead");
+    return sent;
   }
 }

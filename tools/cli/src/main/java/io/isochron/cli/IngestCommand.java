@@ -51,6 +51,17 @@ final class IngestCommand implements Callable<Integer> {
   Ingest.@Nullable DecimalSpelling decimals;
 
   @Option(
+      names = "--bytes",
+      paramLabel = "base64|hex",
+      description = "How Debezium writes bytes, where no schema says.")
+  Ingest.@Nullable ByteSpelling bytes;
+
+  @Option(
+      names = "--sends-nulls",
+      description = "Says that Debezium's converter has replace.null.with.default=false.")
+  boolean sendsNulls;
+
+  @Option(
       names = "--interval",
       paramLabel = "TIME",
       description = "How long a record waits for others to share its delta. The default is 500ms.")
@@ -88,7 +99,7 @@ final class IngestCommand implements Callable<Integer> {
             format,
             columns,
             ignoresUnknown,
-            decimals,
+            new Ingest.Connector(decimals, bytes, sendsNulls),
             TimeSpan.parse(interval),
             mostRecords,
             skips.stream().map(Ingest.Skip::parse).toList(),

@@ -34,6 +34,11 @@ public final class Widening {
         };
   }
 
+  /** Whether a value of this type may be printed otherwise under a wider one. */
+  public static boolean mayChangeText(DataType type) {
+    return type.scalar().kind() == Kind.CHAR || type.scalar().kind() == Kind.DOUBLE;
+  }
+
   private static boolean isVarying(DataType type) {
     return type.kind() == Kind.VARCHAR || type.kind() == Kind.TEXT;
   }

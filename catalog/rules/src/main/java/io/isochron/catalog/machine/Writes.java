@@ -10,6 +10,7 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Branch;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.IngestLabels;
 import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Namespace;
@@ -266,7 +267,10 @@ final class Writes {
     }
     Optional<DeltaRecord> committed = draft.labelled(label);
     Rights rights = draft.before.rights(user);
-    if (committed.isPresent() && !rights.sees(committed.get())) {
+    if (draft.entryFormat >= 4) {
+      IngestLabels.tableOf(draft.before, label).ifPresent(it -> rights.requireAnyChange(it.id()));
+    }
+    if (committed.isPresent() && !rights.seesLabel(committed.get())) {
       throw foreign(label);
     }
     if (committed.isPresent()) {

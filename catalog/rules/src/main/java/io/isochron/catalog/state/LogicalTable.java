@@ -112,6 +112,11 @@ public record LogicalTable(List<Table> generations) {
     return generations.getFirst().createdAt();
   }
 
+  /** What {@code table_origin()} gives. */
+  public String origin() {
+    return createdAt() + "." + id().first();
+  }
+
   public boolean isLiving() {
     return latest().droppedAt() == 0;
   }

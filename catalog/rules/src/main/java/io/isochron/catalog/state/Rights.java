@@ -132,6 +132,11 @@ public final class Rights {
         || !delta.tables().isEmpty() && seenTables(delta).size() == delta.tables().size();
   }
 
+  /** Whether the user may know a delta's label and fingerprint. */
+  public boolean seesLabel(DeltaRecord delta) {
+    return sees(delta) || IngestLabels.tableOf(state, delta.label()).filter(this::sees).isPresent();
+  }
+
   /** An event names things that may since have passed to others, so only its doer sees it. */
   public boolean sees(EventRecord event) {
     String doer = event.user();

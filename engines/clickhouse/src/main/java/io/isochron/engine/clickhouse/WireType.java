@@ -7,6 +7,7 @@ import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Widening;
 import io.isochron.pgvalues.PortableText;
 import io.isochron.pgvalues.ValueFormat;
 import io.isochron.pgvalues.ValueFormats;
@@ -69,8 +70,7 @@ record WireType(String base, Form form, int width, boolean nullable, @Nullable D
 
   /** Whether a value of this type may be printed otherwise under a wider one. */
   static boolean textDependsOn(DataType type) {
-    DataType.Kind kind = type.scalar().kind();
-    return type.isArray() && (kind == DataType.Kind.CHAR || kind == DataType.Kind.DOUBLE);
+    return type.isArray() && Widening.mayChangeText(type);
   }
 
   private static WireType number(String name, int width) {

@@ -13,6 +13,8 @@ import io.isochron.catalog.state.Table;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
+import io.isochron.core.schema.Widening;
 import io.isochron.gateway.read.Cells;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
@@ -154,7 +156,7 @@ public final class Peek {
         if (was != null || is != null) {
           add(was == null ? Action.CREATE : Action.DROP, record, previous, was, is);
         }
-      } else if (was.id() != is.id()) {
+      } else if (was.id() != is.id() || printsOtherwise(is, previous, delta)) {
         add(Action.REBUILD, record, previous, was, is);
       } else if (isAltered(is, previous, delta)) {
         add(Action.ALTER, record, previous, was, is);
@@ -162,6 +164,18 @@ public final class Peek {
         add(Action.WRITE, record, previous, null, is);
       }
     }
+  }
+
+  /** Whether a wider type gives stored values other texts, by which a reader may know its rows. */
+  private static boolean printsOtherwise(Table table, long previous, long delta) {
+    Schema now = table.schemaAt(delta);
+    return table.columnsAt(delta).since() > previous
+        && table.schemaAt(previous).columns().stream()
+            .filter(was -> Widening.mayChangeText(was.type()))
+            .anyMatch(
+                was ->
+                    now.columns().stream()
+                        .anyMatch(is -> is.id() == was.id() && !is.type().equals(was.type())));
   }
 
   private boolean isAltered(Table table, long previous, long delta) {

@@ -51,6 +51,12 @@ final class TableJson {
         json.writeEndObject();
       }
       json.writeEndArray();
+      json.writeArrayFieldStart("first_names");
+      Schema first = table.schemaAt(table.createdAt());
+      for (Column column : schema.columns()) {
+        json.writeString(first.columnInPlace(ColumnIds.nth(column.id())).orElse(column).name());
+      }
+      json.writeEndArray();
       json.writeArrayFieldStart("old_values");
       for (Column column : schema.columns()) {
         json.writeString(schema.isKey(column) ? column.name() : Tables.oldName(column));

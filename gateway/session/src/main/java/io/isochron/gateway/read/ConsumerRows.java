@@ -39,7 +39,7 @@ final class ConsumerRows {
 
   /** What {@code table_origin()} gives. */
   static String origin(LogicalTable table) {
-    return table.createdAt() + "." + table.id().first();
+    return table.origin();
   }
 
   private static List<String> seenTables(

@@ -396,17 +396,18 @@ enum SysView {
   private static Stream<List<@Nullable Object>> rows(DeltaRecord delta, Rights rights) {
     boolean whole = rights.sees(delta);
     List<String> tables = whole ? delta.tables() : rights.seenTables(delta);
-    return !whole && tables.isEmpty()
+    boolean labelled = whole || rights.seesLabel(delta);
+    return !labelled && tables.isEmpty()
         ? Stream.empty()
         : Stream.of(
             Cells.row(
                 delta.delta(),
                 delta.committedAt(),
-                whole ? delta.label() : null,
+                labelled ? delta.label() : null,
                 delta.user(),
                 String.join(",", tables),
                 whole ? delta.rowCount() : null,
-                whole ? delta.fingerprint() : null,
+                labelled ? delta.fingerprint() : null,
                 delta.write(),
                 delta.kind()));
   }

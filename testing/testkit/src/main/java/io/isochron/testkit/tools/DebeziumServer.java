@@ -47,6 +47,7 @@ public final class DebeziumServer extends RealServer {
         connector.class=io.debezium.connector.postgresql.PostgresConnector
         plugin.name=pgoutput
         topic.prefix=source
+        skipped.operations=none
         database.hostname=127.0.0.1
         database.port=%d
         database.user=%s

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.core.error.SqlState;
 import io.isochron.feeds.KafkaTopic;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -144,11 +143,12 @@ public final class KafkaOutlet implements Outlet {
                 new ProducerRecord<>(topic.name(), partition, KEY_OF_NO_ROW, event.json()));
           }
         } else {
-          // Not by the table's name, so that a row stays in its partition through a rename.
-          int hash = Utils.murmur2(Arrays.copyOfRange(key, event.keyStart(), key.length));
           open.producer.send(
               new ProducerRecord<>(
-                  topic.name(), Utils.toPositive(hash) % open.partitions, key, event.json()));
+                  topic.name(),
+                  Utils.toPositive(event.keyHash()) % open.partitions,
+                  key,
+                  event.json()));
         }
       }
     } catch (KafkaException e) {

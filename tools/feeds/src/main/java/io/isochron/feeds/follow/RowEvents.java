@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.utils.Utils;
 
 /** Turns the rows of a {@link TableShape}'s queries, in COPY's text format, into events. */
 final class RowEvents {
@@ -37,6 +38,10 @@ final class RowEvents {
   private final byte[] keyHead;
   private final Member[] members;
   private final Member[] keyMembers;
+
+  /** The same under their first names. */
+  private final Member[] hashedMembers;
+
   private final ByteSink out = new ByteSink();
 
   /** Where each field of the row begins, and where one more would. */
@@ -65,6 +70,16 @@ final class RowEvents {
     }
     keyMembers =
         Arrays.stream(members).filter(it -> it.field == it.oldField).toArray(Member[]::new);
+    hashedMembers =
+        Arrays.stream(keyMembers)
+            .map(
+                it ->
+                    new Member(
+                        bytes(quote(shape.columns().get(it.field - FIRST_VALUE).firstName()) + ":"),
+                        it.spelling,
+                        it.field,
+                        it.field))
+            .toArray(Member[]::new);
     starts = new int[oldField + 1];
   }
 
@@ -109,7 +124,11 @@ final class RowEvents {
     out.write(keyHead);
     writeObject(keyMembers, false);
     out.writeByte('}');
-    return new Event(json, out.toArray(), keyHead.length);
+    byte[] key = out.toArray();
+    out.truncate(0);
+    writeObject(hashedMembers, false);
+    out.writeByte('}'); // Topics have their rows' earlier events by this very hash.
+    return new Event(json, key, Utils.murmur2(out.toArray()));
   }
 
   private void split(ByteBuffer line) {

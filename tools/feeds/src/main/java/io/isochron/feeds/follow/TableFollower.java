@@ -59,7 +59,7 @@ public final class TableFollower {
       Registration consumer = Registration.of(follow, control);
       while (true) {
         try {
-          position = outlet.open(consumer);
+          position = lastKept(consumer.delta(), outlet.open(consumer));
           notes.accept(
               "consumer \"%s\" goes on after delta %d%s"
                   .formatted(
@@ -78,6 +78,26 @@ public final class TableFollower {
         }
       }
     }
+  }
+
+  /**
+   * The delta that an outlet has reached; or if a recovery has lost that, the one before the gap,
+   * so that the outlet is told of it.
+   */
+  private long lastKept(long known, long reached) throws SQLException {
+    for (long at = known; at < reached; ) {
+      Peeked peeked = Peeked.read(control, follow.consumer(), at);
+      for (Delta delta : peeked.deltas()) {
+        if (delta.number() > reached && delta.actions().contains(new Peeked.Action.Recovery())) {
+          return Math.min(reached, delta.previous());
+        }
+      }
+      at = peeked.through();
+      if (peeked.isLatest() || peeked.isFinished()) {
+        return Math.min(reached, at);
+      }
+    }
+    return reached;
   }
 
   private void sendAll(DeltaSender sender) throws SQLException {

@@ -20,12 +20,13 @@ import java.util.stream.Stream;
  */
 record TableShape(String name, String sqlName, List<Column> columns, String columnsJson) {
   /** {@code oldName} is that of its old value in {@code changes()}. */
-  record Column(String name, String type, boolean isKey, String oldName) {}
+  record Column(String name, String type, boolean isKey, String oldName, String firstName) {}
 
   /** Reads what PEEK CONSUMER says of a table. */
   static TableShape parse(String description) {
     Json table = Json.at(BytesVector.of(description.getBytes(UTF_8)), 0);
     List<Json> oldNames = field(table, "old_values").elements();
+    Json firstNames = table.field("first_names".getBytes(UTF_8));
     List<Column> columns = new ArrayList<>();
     for (Json column : field(table, "columns").elements()) {
       columns.add(
@@ -33,7 +34,11 @@ record TableShape(String name, String sqlName, List<Column> columns, String colu
               text(field(column, "name")),
               text(field(column, "type")),
               field(column, "key").isTrue(),
-              text(oldNames.get(columns.size()))));
+              text(oldNames.get(columns.size())),
+              text(
+                  firstNames == null
+                      ? field(column, "name")
+                      : firstNames.elements().get(columns.size()))));
     }
     String schema = text(field(table, "schema"));
     String name = text(field(table, "name"));

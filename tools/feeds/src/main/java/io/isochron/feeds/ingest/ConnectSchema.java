@@ -6,16 +6,23 @@ import io.isochron.core.error.SqlState;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A schema as Kafka Connect's JSON converter writes it.
  *
  * @param name its logical type's, without the package; empty if it has none
  * @param scale that of a decimal
+ * @param forNull the JSON of an optional field's default, which the converter may write for a NULL
  * @param parts a struct's fields by name, or an array's elements under {@link #ITEMS}
  */
 record ConnectSchema(
-    String field, String type, String name, int scale, Map<String, ConnectSchema> parts) {
+    String field,
+    String type,
+    String name,
+    int scale,
+    @Nullable String forNull,
+    Map<String, ConnectSchema> parts) {
   static final String ITEMS = "";
 
   /** Reads the schema that a parser is at. */
@@ -27,6 +34,8 @@ record ConnectSchema(
     String type = "";
     String name = "";
     int scale = 0;
+    boolean optional = false;
+    String usual = null;
     Map<String, ConnectSchema> parts = new HashMap<>();
     for (String member = json.nextFieldName(); member != null; member = json.nextFieldName()) {
       JsonToken token = json.nextToken();
@@ -34,6 +43,8 @@ record ConnectSchema(
         case "field" -> field = json.getText();
         case "type" -> type = json.getText();
         case "name" -> name = json.getText().substring(json.getText().lastIndexOf('.') + 1);
+        case "optional" -> optional = token == JsonToken.VALUE_TRUE;
+        case "default" -> usual = token == JsonToken.VALUE_NULL ? null : JsonDecoder.whole(json);
         case "items" -> parts.put(ITEMS, read(json));
         case "fields" -> {
           while (json.nextToken() != JsonToken.END_ARRAY) {
@@ -51,6 +62,6 @@ record ConnectSchema(
       }
       json.skipChildren();
     }
-    return new ConnectSchema(field, type, name, scale, parts);
+    return new ConnectSchema(field, type, name, scale, optional ? usual : null, parts);
   }
 }

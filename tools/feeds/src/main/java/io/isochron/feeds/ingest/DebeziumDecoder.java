@@ -7,11 +7,9 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
 import java.time.DateTimeException;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
-import java.util.Set;
-import java.util.UUID;
-import java.util.stream.Collectors;
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class DebeziumDecoder implements Decoder {
   private static final byte[] SCHEMA_FIRST = "{\"schema\":{".getBytes(UTF_8);
 
-  /** What stands for a large value that an update left alone, and PostgreSQL did not log. */
-  private static final String UNAVAILABLE = "__debezium_unavailable_value";
-
-  /** The same as text, as bytes, and as an array of either, of numbers or of UUIDs. */
-  private static final Set<String> UNCHANGED = placeholders(UNAVAILABLE.getBytes(UTF_8));
+  /** The header of a delete that is half of a change of key. */
+  private static final String NEW_KEY = "__debezium.newkey";
 
   private final LineBuilder line;
   private final DebeziumValues values;
@@ -39,33 +34,24 @@ final class DebeziumDecoder implements Decoder {
     String op = "";
     int before = -1;
     int after = -1;
+    int source = -1;
     boolean isNull;
   }
 
-  DebeziumDecoder(LineBuilder line, Ingest.@Nullable DecimalSpelling decimals) {
+  DebeziumDecoder(LineBuilder line, Ingest.Connector connector) {
     this.line = line;
-    values = new DebeziumValues(decimals);
-  }
-
-  private static Set<String> placeholders(byte[] bytes) {
-    String hex = "\\x" + HexFormat.of().formatHex(bytes);
-    return Set.of(
-        UNAVAILABLE,
-        hex,
-        "{\"" + UNAVAILABLE + "\"}",
-        "{\"\\" + hex + "\"}",
-        "{\"" + UUID.nameUUIDFromBytes(bytes) + "\"}",
-        UNAVAILABLE
-            .chars()
-            .mapToObj(Integer::toString)
-            .collect(Collectors.joining("\",\"", "{\"", "\"}")));
+    values = new DebeziumValues(connector);
   }
 
   @Override
   public Line decode(ConsumerRecord<byte[], byte[]> record) throws IOException {
     byte[] value = record.value();
     Envelope envelope = value == null ? null : envelope(value);
-    // A tombstone follows a delete, and a message changes no table.
+    boolean isTombstone = envelope == null || envelope.isNull;
+    if (isTombstone && record.headers().lastHeader(TopicReader.AFTER_GAP) != null) {
+      return deleteByKey(record);
+    }
+    // Any other tombstone follows its delete, and a message changes no table.
     if (envelope == null || envelope.isNull || envelope.op.equals("m")) {
       return Line.passing(record.partition(), record.offset());
     }
@@ -87,8 +73,58 @@ final class DebeziumDecoder implements Decoder {
               throw SqlState.INVALID_TEXT.error(
                   "it is not one of Debezium's change events, since it has no \"op\" of c, r, u or d");
         };
-    readRow(value, envelope, deletes);
-    return line.finish(record, deletes);
+    if (deletes || envelope.op.equals("u")) {
+      requireSameKey(record, envelope);
+    }
+    List<String> unlogged = readRow(value, envelope, deletes ? "before" : "after", deletes);
+    Line read = line.finish(record, deletes);
+    if (deletes && record.headers().lastHeader(NEW_KEY) != null) {
+      return read.as(new KeyChange.From(source(value, envelope), line.keyCondition()));
+    }
+    return deletes || unlogged.isEmpty() || envelope.op.equals("u")
+        ? read
+        : read.as(new KeyChange.To(source(value, envelope), unlogged));
+  }
+
+  /** Kafka may have compacted the delete away. */
+  private Line deleteByKey(ConsumerRecord<byte[], byte[]> tombstone) throws IOException {
+    DebeziumKey key = DebeziumKey.of(tombstone.key());
+    if (key == null) {
+      throw SqlState.INVALID_TEXT.error(
+          "it is a tombstone whose delete Kafka no longer has, and its key is not a JSON object that names the row");
+    }
+    readRow(tombstone.key(), key.start(), key.schema(), true);
+    return line.finish(tombstone, true);
+  }
+
+  /** Debezium makes up the old values of columns that the source has not logged. */
+  private void requireSameKey(ConsumerRecord<byte[], byte[]> record, Envelope envelope)
+      throws IOException {
+    DebeziumKey key = DebeziumKey.of(record.key());
+    if (key != null && !line.coversKey(key.names())) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "its source is keyed by (%s), so it does not tell which of the table's rows it changes; give the table that primary key"
+              .formatted(String.join(", ", key.names())));
+    }
+    if (key == null && envelope.before >= 0 && envelope.after >= 0) {
+      readRow(record.value(), envelope, "before", true);
+      String old = line.keyCondition();
+      readRow(record.value(), envelope, "after", true);
+      if (!old.isEmpty() && !old.equals(line.keyCondition())) {
+        throw SqlState.NOT_SUPPORTED.error(
+            "it gives a row another key in one event, as for a source with no primary key; update the row yourself");
+      }
+    }
+  }
+
+  /** Its place in the source's log, which both halves of a change of key share. */
+  private static String source(byte[] value, Envelope envelope) throws IOException {
+    if (envelope.source < 0) {
+      return "";
+    }
+    try (JsonParser json = JsonDecoder.at(value, envelope.source)) {
+      return JsonDecoder.whole(json);
+    }
   }
 
   private Envelope envelope(byte[] value) throws IOException {
@@ -122,6 +158,7 @@ final class DebeziumDecoder implements Decoder {
         case "op" -> envelope.op = json.getText();
         case "before" -> envelope.before = start;
         case "after" -> envelope.after = start;
+        case "source" -> envelope.source = start;
         case "schema" -> envelope.schema = isObject ? ConnectSchema.read(json) : null;
         case "payload" -> {
           if (isObject
@@ -138,37 +175,50 @@ final class DebeziumDecoder implements Decoder {
     }
   }
 
-  private void readRow(byte[] value, Envelope envelope, boolean onlyKey) throws IOException {
-    String member = onlyKey ? "before" : "after";
-    int start = onlyKey ? envelope.before : envelope.after;
+  private List<String> readRow(byte[] value, Envelope envelope, String member, boolean onlyKey)
+      throws IOException {
+    int start = member.equals("before") ? envelope.before : envelope.after;
     if (start < 0) {
       throw SqlState.INVALID_TEXT.error("its \"%s\" has no row".formatted(member));
     }
-    ConnectSchema row = envelope.schema == null ? null : envelope.schema.parts().get(member);
+    return readRow(
+        value,
+        start,
+        envelope.schema == null ? null : envelope.schema.parts().get(member),
+        onlyKey);
+  }
+
+  /** Returns the columns whose values the source has not logged. */
+  private List<String> readRow(
+      byte[] bytes, int start, @Nullable ConnectSchema row, boolean onlyKey) throws IOException {
+    List<String> unlogged = new ArrayList<>();
     line.begin();
-    try (JsonParser json = JsonDecoder.JSON.createParser(value, start, value.length - start)) {
-      json.nextToken();
+    try (JsonParser json = JsonDecoder.at(bytes, start)) {
       for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
         json.nextToken();
         int column = line.column(name);
         if (column == LineBuilder.IGNORED || onlyKey && !line.isKey(column)) {
           json.skipChildren();
-        } else {
-          readValue(json, column, row == null ? null : row.parts().get(name));
+        } else if (!readValue(json, column, row == null ? null : row.parts().get(name))) {
+          unlogged.add(line.field(column).name());
         }
       }
     }
+    return unlogged;
   }
 
-  private void readValue(JsonParser json, int column, @Nullable ConnectSchema schema)
+  private boolean readValue(JsonParser json, int column, @Nullable ConnectSchema schema)
       throws IOException {
     try {
-      String text = values.text(json, line.field(column).type(), schema);
+      String text = values.read(json, line.field(column).type(), schema);
       if (text == null) {
         line.set(column, null);
-      } else if (text.length() < UNAVAILABLE.length() || !UNCHANGED.contains(text)) {
+      } else if (text.equals(DebeziumValues.UNLOGGED)) {
+        return false;
+      } else {
         line.set(column, text.toCharArray(), 0, text.length());
       }
+      return true;
     } catch (IllegalArgumentException | DateTimeException | ArithmeticException e) {
       throw SqlState.INVALID_TEXT.error(
           "column \"%s\": %s".formatted(line.field(column).name(), e.getMessage()), e);

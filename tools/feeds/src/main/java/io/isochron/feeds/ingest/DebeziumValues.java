@@ -1,6 +1,9 @@
 package io.isochron.feeds.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import io.isochron.core.schema.DataType;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -12,8 +15,11 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +31,63 @@ final class DebeziumValues {
   private static final Pattern NUMERAL = Pattern.compile("[-+]?\\d+(\\.\\d*)?([eE][-+]\\d+)?");
   private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+={0,2}");
 
-  private final Ingest.@Nullable DecimalSpelling decimals;
+  private static final Pattern HEX = Pattern.compile("[0-9a-f]+");
 
-  DebeziumValues(Ingest.@Nullable DecimalSpelling decimals) {
-    this.decimals = decimals;
+  /** What Debezium counts a month of an interval as. */
+  private static final long MICROS_A_MONTH = 2_629_800_000_000L;
+
+  /** What stands for a large value that an update left alone, and PostgreSQL did not log. */
+  static final String UNLOGGED = "__debezium_unavailable_value";
+
+  /** The same as an array of numbers, whatever they stand for. */
+  private static final String UNLOGGED_NUMBERS =
+      Arrays.toString(UNLOGGED.getBytes(UTF_8)).replace(" ", "");
+
+  /** The same as bytes, and as an array of text, bytes or UUIDs, all in PostgreSQL's text. */
+  private static final Set<String> UNLOGGED_TEXTS = placeholders(UNLOGGED.getBytes(UTF_8));
+
+  private final Ingest.Connector connector;
+
+  DebeziumValues(Ingest.Connector connector) {
+    this.connector = connector;
   }
 
-  /** The value that a parser is at, for a column of a type. */
-  @Nullable String text(JsonParser json, DataType type, @Nullable ConnectSchema schema)
+  private static Set<String> placeholders(byte[] bytes) {
+    String hex = "\\x" + HexFormat.of().formatHex(bytes);
+    return Set.of(
+        hex,
+        "{\"" + UNLOGGED + "\"}",
+        "{\"\\" + hex + "\"}",
+        "{\"" + UUID.nameUUIDFromBytes(bytes) + "\"}");
+  }
+
+  /** The value that a parser is at, for a column of a type; or {@link #UNLOGGED}. */
+  @Nullable String read(JsonParser json, DataType type, @Nullable ConnectSchema schema)
+      throws IOException {
+    String forNull = schema == null || connector.sendsNulls() ? null : schema.forNull();
+    if (forNull == null && json.currentToken() != JsonToken.START_ARRAY) {
+      return textOrUnlogged(json, type, schema);
+    }
+    String sent = JsonDecoder.whole(json);
+    if (sent.equals(forNull)) {
+      throw new IllegalArgumentException(
+          "it has its default, which Kafka's converter also writes for a NULL; set value.converter.replace.null.with.default=false, and give --sends-nulls");
+    }
+    try (JsonParser again = JsonDecoder.JSON.createParser(sent)) {
+      again.nextToken();
+      return sent.equals(UNLOGGED_NUMBERS) ? UNLOGGED : textOrUnlogged(again, type, schema);
+    }
+  }
+
+  private @Nullable String textOrUnlogged(
+      JsonParser json, DataType type, @Nullable ConnectSchema schema) throws IOException {
+    String text = text(json, type, schema);
+    return text != null && text.length() > UNLOGGED.length() && UNLOGGED_TEXTS.contains(text)
+        ? UNLOGGED
+        : text;
+  }
+
+  private @Nullable String text(JsonParser json, DataType type, @Nullable ConnectSchema schema)
       throws IOException {
     return switch (json.currentToken()) {
       case VALUE_NULL -> null;
@@ -50,7 +105,7 @@ final class DebeziumValues {
               : JsonDecoder.whole(json);
       case VALUE_NUMBER_INT -> ofNumber(json, schema == null ? usualName(type) : schema.name());
       case VALUE_STRING ->
-          schema == null ? ofString(json.getText(), type) : ofString(json.getText(), schema);
+          schema == null ? ofString(json.getText(), type) : ofString(json.getText(), type, schema);
       default -> json.getText();
     };
   }
@@ -75,10 +130,18 @@ final class DebeziumValues {
       case "Time" -> timeOfDay(json.getLongValue(), ChronoUnit.MILLIS);
       case "MicroTime" -> timeOfDay(json.getLongValue(), ChronoUnit.MICROS);
       case "NanoTime" -> timeOfDay(json.getLongValue(), ChronoUnit.NANOS);
-      case "MicroDuration" -> json.getLongValue() + " microseconds";
-      case "NanoDuration" -> json.getLongValue() / 1000 + " microseconds";
+      case "MicroDuration" -> interval(json.getLongValue());
+      case "NanoDuration" -> interval(json.getLongValue() / 1000);
       default -> json.getText();
     };
+  }
+
+  private static String interval(long micros) {
+    if (Math.absExact(micros) >= MICROS_A_MONTH) {
+      throw new IllegalArgumentException(
+          "the interval may have had months, which Debezium has turned into hours; set interval.handling.mode=string");
+    }
+    return micros + " microseconds";
   }
 
   private static String moment(long count, ChronoUnit unit) {
@@ -94,16 +157,16 @@ final class DebeziumValues {
         : LocalTime.ofNanoOfDay(time.toNanos()).toString();
   }
 
-  private static String ofString(String text, ConnectSchema schema) {
+  private String ofString(String text, DataType type, ConnectSchema schema) {
     if (!schema.type().equals("bytes")) {
-      return text;
+      return type.kind() == DataType.Kind.BYTEA ? spelledBytes(text, false) : text;
     }
     return schema.name().equals("Decimal") ? decimal(text, schema.scale()) : bytea(text);
   }
 
   private String ofString(String text, DataType type) {
     return switch (type.kind()) {
-      case BYTEA -> bytea(text);
+      case BYTEA -> spelledBytes(text, !HEX.matcher(text).matches());
       case DECIMAL -> {
         if (spelling(text) == Ingest.DecimalSpelling.TEXT) {
           yield text;
@@ -118,7 +181,21 @@ final class DebeziumValues {
     };
   }
 
+  private String spelledBytes(String text, boolean isSurelyBase64) {
+    if (text.isEmpty() || text.startsWith("\\x") || text.equals(UNLOGGED)) {
+      return text;
+    }
+    if (connector.bytes() == null && !isSurelyBase64) {
+      throw new IllegalArgumentException(
+          "its bytes come as a string, and the record does not say in which spelling; give --bytes hex or --bytes base64");
+    }
+    return connector.bytes() == Ingest.ByteSpelling.HEX
+        ? "\\x" + text
+        : bytea(text.replace('-', '+').replace('_', '/'));
+  }
+
   private Ingest.DecimalSpelling spelling(String text) {
+    Ingest.DecimalSpelling decimals = connector.decimals();
     if (decimals != null) {
       return decimals;
     }

@@ -19,7 +19,7 @@ interface Decoder {
       case CSV -> new CsvDecoder(table, ingest.columns());
       case JSON -> new JsonDecoder(new LineBuilder(table, ingest.ignoresUnknown()));
       case DEBEZIUM ->
-          new DebeziumDecoder(new LineBuilder(table, ingest.ignoresUnknown()), ingest.decimals());
+          new DebeziumDecoder(new LineBuilder(table, ingest.ignoresUnknown()), ingest.connector());
     };
   }
 

@@ -8,9 +8,15 @@ import io.isochron.core.error.SqlState;
 import io.isochron.feeds.GatewayLink;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Commits lines together with their offsets. One thread at a time. */
 final class DeltaWriter {
@@ -45,7 +51,83 @@ final class DeltaWriter {
     this.progress = progress;
   }
 
+  /**
+   * A row that changes its key takes along the values that its create lacks. So a delta ends before
+   * its delete, and the create's partition waits for that.
+   */
   Outcome write(List<Line> lines) throws SQLException {
+    Map<String, String> lacking = new HashMap<>();
+    for (Line line : lines) {
+      if (line.keyChange() instanceof KeyChange.To to) {
+        lacking.put(to.id(), Sql.identifiers(to.lacking()));
+      }
+    }
+    return lacking.isEmpty() ? writeWhole(lines) : writeCompleting(lines, lacking);
+  }
+
+  private Outcome writeCompleting(List<Line> lines, Map<String, String> lacking)
+      throws SQLException {
+    Map<Integer, Deque<Line>> partitions =
+        lines.stream()
+            .collect(
+                Collectors.groupingBy(Line::partition, Collectors.toCollection(ArrayDeque::new)));
+    Map<String, byte[]> found = new HashMap<>();
+    List<Line> ready = new ArrayList<>();
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (Deque<Line> left : partitions.values()) {
+        for (; !left.isEmpty(); left.remove(), moved = true) {
+          Line line = left.element();
+          KeyChange half = line.keyChange();
+          String columns = half == null ? null : lacking.get(half.id());
+          if (columns != null && half instanceof KeyChange.From from) {
+            Outcome before = writeWhole(ready);
+            if (!(before instanceof Outcome.Saved)) {
+              return before;
+            }
+            ready.clear();
+            valuesOf(from, columns).ifPresent(it -> found.put(from.id(), it));
+          } else if (columns != null && half instanceof KeyChange.To to) {
+            byte[] values = found.remove(to.id());
+            if (values == null) {
+              break;
+            }
+            line = line.completedBy(columns, values);
+          }
+          ready.add(line);
+        }
+      }
+    }
+    Outcome outcome = writeWhole(ready);
+    Line stuck = partitions.values().stream().flatMap(Deque::stream).findFirst().orElse(null);
+    return outcome instanceof Outcome.Saved
+            && stuck != null
+            && stuck.keyChange() instanceof KeyChange.To to
+        ? new Outcome.Refused(
+            new BadRecord(
+                stuck.partition(),
+                stuck.offset(),
+                SqlState.NOT_SUPPORTED.code(),
+                "it makes a row without the large values of %s, which the source logs again only under REPLICA IDENTITY FULL; copy the row yourself"
+                    .formatted(Sql.identifiers(to.lacking()))))
+        : outcome;
+  }
+
+  /** Some columns of a row, as a line of CSV. */
+  private Optional<byte[]> valuesOf(KeyChange.From from, String columns) throws SQLException {
+    String copy =
+        "COPY (SELECT %s FROM %s WHERE %s) TO STDOUT (FORMAT csv)"
+            .formatted(columns, table.sqlName(), from.row());
+    return link.retrying(
+        connection -> {
+          ByteSink row = new ByteSink();
+          connection.copyOut(
+              copy, it -> row.write(it.array(), it.arrayOffset() + it.position(), it.remaining()));
+          return Optional.of(row.toArray()).filter(it -> it.length > 0);
+        });
+  }
+
+  private Outcome writeWhole(List<Line> lines) throws SQLException {
     Outcome outcome = new Outcome.Saved();
     for (int series = 0; series < offsets.size() && outcome instanceof Outcome.Saved; series++) {
       outcome =

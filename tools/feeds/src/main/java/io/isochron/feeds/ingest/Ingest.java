@@ -27,7 +27,7 @@ public record Ingest(
     Format format,
     List<String> columns,
     boolean ignoresUnknown,
-    @Nullable DecimalSpelling decimals,
+    Connector connector,
     Duration interval,
     int mostRecords,
     List<Skip> skips,
@@ -37,6 +37,20 @@ public record Ingest(
     JSON,
     CSV,
     DEBEZIUM
+  }
+
+  /**
+   * The settings of Debezium's that its records do not show, as far as the user has named them.
+   *
+   * @param sendsNulls whether a NULL comes as such, and never as its column's default
+   */
+  public record Connector(
+      @Nullable DecimalSpelling decimals, @Nullable ByteSpelling bytes, boolean sendsNulls) {}
+
+  /** How Debezium writes bytes as a string. */
+  public enum ByteSpelling {
+    BASE64,
+    HEX
   }
 
   /** How Debezium writes a decimal as a string, where no schema says. */

@@ -12,6 +12,7 @@ import io.isochron.feeds.ingest.TopicReader.Layout;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -137,7 +138,11 @@ public final class Ingester {
   private List<Offsets> storedOffsets(TopicReader reader, Layout layout, TargetTable table)
       throws SQLException {
     String stream = "%s (%s) into %s".formatted(ingest.topic().name(), layout.id(), table.origin());
-    List<Long> earliest = reader.earliest(layout);
+    // Without its first records, Debezium's topic lacks every row that has not changed since.
+    List<Long> earliest =
+        ingest.format() == Ingest.Format.DEBEZIUM
+            ? Collections.nCopies(layout.partitions(), 0L)
+            : reader.earliest(layout);
     List<Offsets> all = new ArrayList<>();
     for (List<Long> some :
         earliest.stream().gather(Gatherers.windowFixed(Offsets.PARTITIONS)).toList()) {

@@ -51,6 +51,13 @@ final class JsonDecoder implements Decoder {
     return line.finish(record, deletes);
   }
 
+  /** A parser at the value that begins at an offset. */
+  static JsonParser at(byte[] bytes, int start) throws IOException {
+    JsonParser json = JSON.createParser(bytes, start, bytes.length - start);
+    json.nextToken();
+    return json;
+  }
+
   static void requireEnd(JsonParser json) throws IOException {
     if (json.nextToken() != null) {
       throw SqlState.INVALID_TEXT.error("something follows its JSON object");

@@ -1,6 +1,8 @@
 package io.isochron.feeds.ingest;
 
 import io.isochron.core.bytes.Bytes;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one record comes to.
@@ -9,7 +11,18 @@ import io.isochron.core.bytes.Bytes;
  * @param csv with its line end
  * @param keyHash equal for two lines that may concern one row
  */
-record Line(int partition, long offset, String columns, byte[] csv, long keyHash, Effect effect) {
+record Line(
+    int partition,
+    long offset,
+    String columns,
+    byte[] csv,
+    long keyHash,
+    Effect effect,
+    @Nullable KeyChange keyChange) {
+  Line(int partition, long offset, String columns, byte[] csv, long keyHash, Effect effect) {
+    this(partition, offset, columns, csv, keyHash, effect, null);
+  }
+
   /** What a line does to its row. */
   enum Effect {
     UPSERT,
@@ -26,6 +39,18 @@ record Line(int partition, long offset, String columns, byte[] csv, long keyHash
   /** One that only moves its partition's position past an offset. */
   static Line passing(int partition, long offset) {
     return new Line(partition, offset, "", Bytes.EMPTY, 0, Effect.UPSERT);
+  }
+
+  Line as(KeyChange half) {
+    return new Line(partition, offset, columns, csv, keyHash, effect, half);
+  }
+
+  /** With a line of CSV for more columns. */
+  Line completedBy(String more, byte[] values) {
+    byte[] joined = Arrays.copyOf(values, values.length + csv.length);
+    joined[values.length - 1] = ',';
+    System.arraycopy(csv, 0, joined, values.length, csv.length);
+    return new Line(partition, offset, more + ", " + columns, joined, keyHash, effect);
   }
 
   boolean hasRow() {

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +122,24 @@ final class LineBuilder {
 
   boolean hasKey() {
     return !key.isEmpty();
+  }
+
+  /** Whether these fields have every column of the key. */
+  boolean coversKey(Set<String> names) {
+    return table.key().stream().allMatch(it -> names.stream().anyMatch(it::equalsIgnoreCase));
+  }
+
+  /** The values that the key has been given, as a condition in SQL. */
+  String keyCondition() {
+    return key.stream()
+        .filter(it -> given.get(it) && starts[it] >= 0)
+        .mapToObj(
+            it ->
+                Sql.identifier(field(it).name())
+                    + " = "
+                    + Sql.literal(
+                        new String(values.array(), starts[it], ends[it] - starts[it], UTF_8)))
+        .collect(Collectors.joining(" AND "));
   }
 
   void set(int column, @Nullable String text) {

@@ -2,6 +2,7 @@ package io.isochron.feeds.ingest;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.feeds.KafkaTopic;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads all partitions of a topic from given offsets. It joins no group, and commits nothing. */
 final class TopicReader implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** The header of a record before which Kafka has none at the offset, as after compaction. */
+  static final String AFTER_GAP = "isochron.after.gap";
 
   /** A topic that is deleted and made again has another id, and its offsets mean other records. */
   record Layout(String id, int partitions) {}
@@ -134,6 +138,9 @@ final class TopicReader implements AutoCloseable {
     try {
       List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
       for (ConsumerRecord<byte[], byte[]> record : consumer.poll(wait)) {
+        if (record.offset() > given[record.partition()]) {
+          record.headers().add(AFTER_GAP, Bytes.EMPTY);
+        }
         records.add(record);
         given[record.partition()] = record.offset() + 1;
       }

@@ -32,7 +32,8 @@ class DecodersTest {
           RowTies.NONE);
 
   private final Decoder json = new JsonDecoder(new LineBuilder(TABLE, false));
-  private final Decoder debezium = new DebeziumDecoder(new LineBuilder(TABLE, false), null);
+  private final Decoder debezium =
+      new DebeziumDecoder(new LineBuilder(TABLE, false), new Ingest.Connector(null, null, false));
 
   /** Apostrophes stand for quotes. */
   private static Decoder.Decoded decode(Decoder decoder, String value) {
