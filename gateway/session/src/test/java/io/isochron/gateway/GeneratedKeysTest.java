@@ -31,12 +31,19 @@ class GeneratedKeysTest extends GatewayTest {
   }
 
   @Test
-  void soIsAPartThatBringsAKeyWhichWasDrawnBeforeTheWriteWasShared() throws SQLException {
-    for (String drawn : List.of(DRAWN, DRAWN.replace("UPSERT", "INSERT"))) {
-      var _ = begin();
-      part(one.run("ROLLBACK; BEGIN; " + drawn + "; SELECT write_id()"), 0).run(GIVEN);
-      one.refuses(SqlState.UNIQUE_VIOLATION, "COMMIT");
-    }
+  void aDefaultAmongTheGivenKeysOfAnUpsertReplacesNoRow() throws SQLException {
+    String write = begin();
+    String mixed = "UPSERT INTO #s VALUES (%d, 'given'), (DEFAULT, 'drawn')";
+    part(write, 1).run(mixed.formatted(50));
+    part(write, 0).run("UPSERT INTO #s VALUES (1, 'part')");
+    one.refuses(SqlState.UNIQUE_VIOLATION, "COMMIT");
+    one.run(GIVEN);
+    one.refuses(SqlState.UNIQUE_VIOLATION, mixed.formatted(50));
+    one.run("SELECT setval('#s_id_seq', 2)");
+    one.refuses(SqlState.UNIQUE_VIOLATION, mixed.formatted(3));
+    one.run("SELECT setval('#s_id_seq', 3)");
+    one.run(mixed.formatted(2));
+    assertThat(one.run("SELECT * FROM #s ORDER BY 1")).isEqualTo("2,given;4,drawn");
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write in numbered parts outlives the connections and the gateways that work on it. */
 class WritePartsTest extends GatewayTest {
@@ -34,6 +35,35 @@ class WritePartsTest extends GatewayTest {
     one.run("SET max_wait = '10s'");
     part(begin(), 0).run("DELETE FROM # WHERE id = 1");
     assertThat(one.run("COMMIT; TABLE #c")).isEqualTo("1,null,null,2,null");
+  }
+
+  @Test
+  void aPartIsNotLostToAChangeThatReadItsRowBeforeTheWriteWasShared() throws SQLException {
+    for (String own :
+        List.of(
+            "UPSERT INTO # (id, n) VALUES (1, 11)",
+            "UPDATE # SET n = n + 1",
+            "INSERT INTO # VALUES (3, 'own', 3)",
+            "INSERT INTO # VALUES (3, 'own', 3) ON CONFLICT DO NOTHING")) {
+      String write = one.run("BEGIN; " + own + "; SELECT write_id()");
+      part(write, 0).run("UPSERT INTO # (id, name) VALUES (1, 'part'), (3, 'part')");
+      two.run("BEGIN; SELECT resume_write(" + write + ")");
+      two.refuses(SqlState.NOT_SUPPORTED, "COMMIT");
+      one.run("ROLLBACK");
+    }
+    part(one.run("BEGIN; UPDATE # SET n = 0 WHERE id = 2; SELECT write_id()"), 0)
+        .run("UPSERT INTO # (id, name) VALUES (1, 'part')");
+    one.run("COMMIT");
+    assertThat(one.rows()).isEqualTo("1,part,10;2,b,0");
+  }
+
+  @Test
+  @ExpectedToFail("Rows are made whole at once before write_id(), so the COMMIT gets 0A000")
+  void aChangeOfSomeColumnsFromBeforeTheWriteWasSharedKeepsThoseOfAPart() throws SQLException {
+    part(one.run("BEGIN; UPSERT INTO # (id, n) VALUES (1, 11); SELECT write_id()"), 0)
+        .run("UPSERT INTO # (id, name) VALUES (1, 'part')");
+    one.run("COMMIT");
+    assertThat(one.rows()).isEqualTo("1,part,11;2,b,20");
   }
 
   @Test

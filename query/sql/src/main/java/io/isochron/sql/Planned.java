@@ -7,6 +7,7 @@ import io.isochron.executor.plan.Plan;
 import io.isochron.sql.statement.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,8 @@ public sealed interface Planned {
    * @param assigned the columns that an UPDATE may change
    * @param actions what each clause of a MERGE does, but for those that do nothing. Its plan gives
    *     whole rows, their old keys, and then the place of each row's clause in this list.
+   * @param drawnRows the places of an UPSERT's rows whose key a default generates, if others give
+   *     theirs
    * @param returning the names of the columns of RETURNING, which follow the others in the plan
    * @param returned in their place under ON CONFLICT, a plan that computes them from the rows that
    *     are written, which it reads as the system view {@link #WRITTEN}
@@ -109,6 +112,7 @@ public sealed interface Planned {
       Arbiters arbiters,
       List<Column> assigned,
       List<Statement.Verb> actions,
+      Set<Integer> drawnRows,
       List<String> returning,
       @Nullable Plan returned,
       @Nullable Plan namedKeys,

@@ -1,6 +1,7 @@
 package io.isochron.catalog.state;
 
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param zone the id of the time zone in which its defaults and constraints are computed
  * @param readDelta null unless it has fixed the delta of its reads
+ * @param readTables those on whose rows its changes depended before it was shared
  */
-public record WriteBasis(Instant startedAt, String zone, @Nullable Long readDelta) {
+public record WriteBasis(
+    Instant startedAt, String zone, @Nullable Long readDelta, List<Integer> readTables) {
   public WriteBasis readingAt(long delta) {
-    return new WriteBasis(startedAt, zone, delta);
+    return new WriteBasis(startedAt, zone, delta, readTables);
   }
 }

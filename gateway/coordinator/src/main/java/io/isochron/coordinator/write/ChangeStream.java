@@ -33,8 +33,10 @@ public interface ChangeStream {
    */
   PatchStream patch(Patch patch);
 
-  /** The statement's keys must have no rows, but other connections' streams may bring them too. */
-  default void insertsInto(int table) {}
+  /**
+   * The statement's keys come from a default, and other connections' streams may bring them too.
+   */
+  default void generatesKeys(int table) {}
 
   /** Of two streams joined to a write, the one with the greater order is later. 0 if not joined. */
   default long order() {

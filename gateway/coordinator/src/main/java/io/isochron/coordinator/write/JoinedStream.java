@@ -59,8 +59,7 @@ final class JoinedStream implements ChangeStream {
             open.patches(),
             atStart.index() + 1,
             open.streams().keySet(),
-            new FormerDefaults(write),
-            Set.of());
+            new FormerDefaults(write));
     return new StagedChanges(writes, write, closed, table, rules, maxWait);
   }
 
@@ -72,7 +71,7 @@ final class JoinedStream implements ChangeStream {
   }
 
   @Override
-  public void insertsInto(int table) {
+  public void generatesKeys(int table) {
     if (Format.written() >= 4) {
       patches = Map.of(id, new Patch(table, List.of(), true));
     }

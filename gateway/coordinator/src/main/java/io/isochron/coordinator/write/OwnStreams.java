@@ -133,7 +133,7 @@ final class OwnStreams {
   /** Drains the streams, and begins one for what follows. */
   StagedChanges.Streams soFar() {
     return new StagedChanges.Streams(
-        drain(), Map.copyOf(patches), next(), Set.of(), formerDefaults, Set.of());
+        drain(), Map.copyOf(patches), next(), Set.of(), formerDefaults);
   }
 
   void close() {

@@ -10,6 +10,7 @@ import io.isochron.core.run.Locks;
 import io.isochron.core.run.Scheduler;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -42,8 +43,8 @@ final class Refold {
 
   /** The tables that need it. */
   static Collection<Table> tables(
-      CatalogState seen, Map<Long, Patch> patches, Set<Integer> inserted, FormerDefaults former) {
-    Set<Integer> ids = new TreeSet<>(inserted);
+      CatalogState seen, Map<Long, Patch> patches, List<Integer> readAlone, FormerDefaults former) {
+    Set<Integer> ids = new TreeSet<>(readAlone);
     patches.forEach(
         (stream, patch) -> {
           Table table = seen.tables().get(patch.table());
@@ -61,13 +62,16 @@ final class Refold {
   }
 
   void run(
-      Scheduler scheduler, StagedChanges staged, Function<byte[], IsochronException> duplicate) {
+      Scheduler scheduler,
+      StagedChanges staged,
+      boolean wasReadAlone,
+      Function<byte[], IsochronException> duplicate) {
     try {
       Futures.inParallel(
           scheduler,
           IntStream.range(0, table.shardCount()).boxed().toList(),
           SHARDS_AT_ONCE,
-          shard -> staged.refold(shard, duplicate, this::add));
+          shard -> staged.refold(shard, wasReadAlone, duplicate, this::add));
       if (stream != null) {
         stream.finish();
       }

@@ -60,15 +60,13 @@ final class StagedChanges implements StagedRows {
    * @param staged what they add up to
    * @param before the first stream that is left out
    * @param running earlier ones that are left out too
-   * @param insertedInto the tables into which the write inserted before it was shared
    */
   record Streams(
       List<Staged> staged,
       Map<Long, Patch> patches,
       long before,
       Set<Long> running,
-      FormerDefaults formerDefaults,
-      Set<Integer> insertedInto) {}
+      FormerDefaults formerDefaults) {}
 
   private final Writes writes;
   private final long write;
@@ -156,15 +154,20 @@ final class StagedChanges implements StagedRows {
   /**
    * Gives the final rows of a shard's keys that were changed again with only some columns.
    *
+   * @param wasReadAlone whether the table is among the {@code readTables} of its write's basis
    * @param duplicate makes the error for a generated key that another change has met
    */
-  void refold(int shard, Function<byte[], IsochronException> duplicate, Consumer<Batch> sink) {
+  void refold(
+      int shard,
+      boolean wasReadAlone,
+      Function<byte[], IsochronException> duplicate,
+      Consumer<Batch> sink) {
     pages(
             shard,
             KeyRange.ALL,
             null,
             new int[0],
-            (order, fold) -> repeatedKeys(order, fold, duplicate))
+            (order, fold) -> repeatedKeys(order, fold, wasReadAlone, duplicate))
         .forEach(
             repeated -> {
               List<byte[]> keys =
@@ -180,16 +183,20 @@ final class StagedChanges implements StagedRows {
   }
 
   private Batch repeatedKeys(
-      List<Long> order, ChangeFold fold, Function<byte[], IsochronException> duplicate) {
+      List<Long> order,
+      ChangeFold fold,
+      boolean wasReadAlone,
+      Function<byte[], IsochronException> duplicate) {
     Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
     for (ChangeFold.Repeat repeat : fold.repeats()) {
       long earlier = order.get(repeat.earlier());
       long later = order.get(repeat.later());
-      boolean insertedUnshared =
-          streams.insertedInto.contains(table.id())
-              && PartStreams.isPart(earlier)
-              && PartStreams.openedAt(write, later) < 0;
-      if ((generatesKeys(later) || insertedUnshared) && !repeat.followsDelete()
+      if (wasReadAlone && PartStreams.isPart(earlier) && !PartStreams.isPart(later) && later < 0) {
+        throw SqlState.NOT_SUPPORTED.error(
+            "a part has changed a row of \"%s\" on which a statement before write_id() relied, and nothing was saved; call write_id() first"
+                .formatted(table.name()));
+      }
+      if (generatesKeys(later) && !repeat.followsDelete()
           || generatesKeys(earlier) && !mayKnowOf(later, earlier)) {
         throw duplicate.apply(repeat.key());
       }

@@ -74,9 +74,6 @@ public final class Write {
   /** Those that it took whether or not they had changed since its transaction's delta. */
   private final Set<Integer> unchecked = new TreeSet<>();
 
-  /** Those into which it inserted before it was shared. */
-  private final Set<Integer> insertedInto = new TreeSet<>();
-
   private @Nullable String label;
   private @Nullable Long readDelta;
   private volatile @Nullable WriteBasis basis;
@@ -304,11 +301,6 @@ public final class Write {
       }
 
       @Override
-      public void insertsInto(int table) {
-        insertedInto.add(table);
-      }
-
-      @Override
       public PatchStream patch(Patch patch) {
         return staging().patch(patch);
       }
@@ -337,12 +329,7 @@ public final class Write {
         new Frozen(
             open,
             new StagedChanges.Streams(
-                open.staged(),
-                open.patches(),
-                next,
-                Set.of(),
-                own.formerDefaults(),
-                Set.copyOf(insertedInto)));
+                open.staged(), open.patches(), next, Set.of(), own.formerDefaults()));
     return open;
   }
 
@@ -479,18 +466,21 @@ public final class Write {
       Function<Table, WholeRows> rules, BiFunction<Table, byte[], IsochronException> duplicate) {
     Map<Long, Patch> patches = shared ? freeze().patches() : own.patches();
     refolded = frozen;
-    // A part counts as earlier than an insert that could not yet see it.
-    Set<Integer> inserted =
-        frozen == null || frozen.open.parts().isEmpty() ? Set.of() : insertedInto;
-    if (patches.isEmpty() && inserted.isEmpty()) {
+    // A part counts as earlier than the statements that could not yet see it.
+    List<Integer> readAlone =
+        basis == null || frozen == null || frozen.open.parts().isEmpty()
+            ? List.of()
+            : basis.readTables();
+    if (patches.isEmpty() && readAlone.isEmpty()) {
       return;
     }
     CatalogState seen = Branches.seenBy(writes.peers().catalog().state(), id);
-    for (Table table : Refold.tables(seen, patches, inserted, own.formerDefaults())) {
+    for (Table table : Refold.tables(seen, patches, readAlone, own.formerDefaults())) {
       new Refold(table, rules.apply(table), () -> streamAfterAll(table.id()))
           .run(
               writes.peers().scheduler(),
               readBack(table, rules),
+              readAlone.contains(table.id()),
               key -> duplicate.apply(table, key));
     }
   }

@@ -34,6 +34,7 @@ import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -223,6 +224,9 @@ public final class Changes {
       SessionState session, CompiledPlan plan, Run run, TableWriter writer, Returned returned) {
     Planned.Change change = (Planned.Change) plan.planned();
     ChangeLayout layout = writer.layout(change.columns());
+    if (change.verb() != Statement.Verb.UPSERT && change.verb() != Statement.Verb.DELETE) {
+      writer.dependsOnRows();
+    }
     if (change.verb() == Statement.Verb.MERGE) {
       MergeWriter merged = new MergeWriter(writer, layout, change.actions());
       plan.query().run(run).drain(merged::write);
@@ -255,12 +259,14 @@ public final class Changes {
       writer.mayRepeatKeys();
     }
     long op = change.verb() == Statement.Verb.DELETE ? ColumnIds.DELETE : ColumnIds.UPSERT;
+    MixedKeys drawn = new MixedKeys(writer, layout.generatesKeys() ? Set.of() : change.drawnRows());
     BiConsumer<Rows, Batch> sink =
         switch (change.verb()) {
           case INSERT -> (_, batch) -> writer.insert(batch, layout);
           case UPSERT, UPDATE, MERGE ->
               width == named
-                  ? (_, batch) -> writer.upsert(batch, layout, ChangeLayout.Locator.NOWHERE)
+                  ? (_, batch) ->
+                      writer.upsert(drawn.requireNew(batch), layout, ChangeLayout.Locator.NOWHERE)
                   : (rows, batch) ->
                       writer.update(
                           schema.keyCodec().encode(rows.columnRange(named, width).columns()),

@@ -130,6 +130,9 @@ final class PatchWriter {
     stored = new CommittedRows(committed);
     isFirst = !session.transaction().overlay().mayHaveChanged(table.id());
     areFinal = isFirst && !table.schema().defaults().isEmpty();
+    if (areFinal) {
+      session.transaction().dependsOnRowsOf(table.id());
+    }
     stream =
         statement.patch(
             new Patch(

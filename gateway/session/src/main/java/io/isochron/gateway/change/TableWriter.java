@@ -162,6 +162,7 @@ final class TableWriter {
 
   /** As {@link RowWatch#assignsOnly}. */
   void assignsOnly(List<Integer> columns) {
+    dependsOnRows();
     if (watch != null) {
       watch.assignsOnly(columns);
     }
@@ -182,6 +183,11 @@ final class TableWriter {
     if (watch != null) {
       watch.mayRepeatKeys();
     }
+  }
+
+  /** What the statement writes depends on the rows that it finds. */
+  void dependsOnRows() {
+    session.transaction().dependsOnRowsOf(table().id());
   }
 
   void mayMixDeletes() {
@@ -282,6 +288,7 @@ final class TableWriter {
    * them as they were; only its deletes need to be remembered.
    */
   private List<StoredRow> rowsBefore(Batch changes) {
+    dependsOnRows();
     LongVector ops = changes.longs(ColumnIds.OP);
     BytesVector changed = changes.keys();
     boolean anyUpsert = ChangeLayout.upserts(changes).length > 0;
@@ -332,7 +339,8 @@ final class TableWriter {
   }
 
   /** A shared write takes only generated keys. Its commit looks for them in the other streams. */
-  private void requireAbsent(BytesVector offered, boolean areGenerated) {
+  void requireAbsent(BytesVector offered, boolean areGenerated) {
+    dependsOnRows();
     boolean amongOthers = areGenerated && overlay.isShared();
     if ((rows > FEW_ROWS || amongOthers) && absence == null) {
       session.transaction().takeLock();
@@ -357,7 +365,7 @@ final class TableWriter {
 
   /** What notes the key of a row, and says whether it is new to this statement. */
   private IntPredicate note(BytesVector offered) {
-    stream.insertsInto(table().id());
+
     int[] numbers = keys.number(offered);
     return row -> keys.add(numbers[row]);
   }
@@ -377,11 +385,12 @@ final class TableWriter {
       return _ -> true;
     }
 
+    stream.generatesKeys(table().id());
     if (source.equals(VolatileFunction.NEXTVAL.sqlName())
         && schema.keyCodec().decode(offered)[0] instanceof LongVector numbers) {
       NumberRuns runs = drawn == null ? new NumberRuns(incrementOf(first)) : drawn;
       drawn = runs;
-      stream.insertsInto(table().id());
+
       keyMemory.set(runs.byteSize());
       return row -> runs.add(numbers.get(row));
     }
@@ -400,7 +409,7 @@ final class TableWriter {
         .orElse(1);
   }
 
-  private IsochronException duplicate(byte[] key) {
+  IsochronException duplicate(byte[] key) {
     return violations.duplicateKey(table(), key);
   }
 

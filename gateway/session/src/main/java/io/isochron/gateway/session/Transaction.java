@@ -31,6 +31,8 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +86,9 @@ public final class Transaction {
   private boolean hasRead;
 
   private @Nullable Long snapshot;
+
+  /** Those on whose rows its changes have depended. */
+  private final Set<Integer> readTables = new TreeSet<>();
 
   /** The error that failed it, if it had a write and PostgreSQL might have gone on. */
   private @Nullable IsochronException unexpected;
@@ -666,6 +671,11 @@ public final class Transaction {
     }
   }
 
+  /** A change depends on the rows that it finds in a table. */
+  public void dependsOnRowsOf(int table) {
+    readTables.add(table);
+  }
+
   /** The id under which other connections may join its write from now on. */
   public long share(Settings settings) {
     if (joins(settings)) {
@@ -678,7 +688,8 @@ public final class Transaction {
     overlay().share();
     Write shared = claim(List.of(), true, settings);
     if (shared.basis() == null) {
-      shared.setBasis(new WriteBasis(startedAt, settings.zone().getId(), snapshot));
+      shared.setBasis(
+          new WriteBasis(startedAt, settings.zone().getId(), snapshot, List.copyOf(readTables)));
     }
     return shared.id();
   }

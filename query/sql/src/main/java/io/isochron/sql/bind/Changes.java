@@ -13,6 +13,7 @@ import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.sql.Planned;
 import io.isochron.sql.Tables;
+import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Nodes;
@@ -23,7 +24,9 @@ import io.isochron.sql.statement.TableStatements;
 import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDelete;
@@ -53,6 +56,7 @@ public final class Changes {
   private Planned.Arbiters arbiters = Planned.Arbiters.KEY;
   private List<Column> assigned = List.of();
   private List<Statement.Verb> actions = List.of();
+  private Set<Integer> drawnRows = Set.of();
 
   /** The tables after FROM or USING. */
   private FromBinder.From others = FromBinder.From.NOTHING;
@@ -130,6 +134,7 @@ public final class Changes {
         arbiters,
         assigned,
         actions,
+        drawnRows,
         returning,
         returned,
         namedKeys,
@@ -190,6 +195,13 @@ public final class Changes {
     List<Integer> places = counted(targets, given);
     List<Column> columns = pick(targets, places);
     List<List<Expr>> rows = given.stream().map(row -> pick(row, places)).toList();
+    if (change.verb() == Statement.Verb.UPSERT) {
+      drawnRows =
+          IntStream.range(0, rows.size())
+              .filter(i -> drawsKey(columns, rows.get(i)))
+              .boxed()
+              .collect(Collectors.toUnmodifiableSet());
+    }
     if (text.hasConflict() || text.hasReturning()) {
       return inserting(columns, QueryBinder.values(binding.workspace(), rows));
     }
@@ -198,6 +210,16 @@ public final class Changes {
       binding.workspace().visitSubqueries(binding.parameters()::check);
     }
     return planned(columns, new Plan.Values(ExprTrees.types(rows.getFirst()), rows), null);
+  }
+
+  private boolean drawsKey(List<Column> columns, List<Expr> row) {
+    return !table.schema().defaults().isEmpty()
+        && IntStream.range(0, columns.size())
+            .anyMatch(
+                i ->
+                    table.schema().isKey(columns.get(i))
+                        && assignments.isComputed(row.get(i), columns.get(i))
+                        && VolatileFunction.isCalledBy(row.get(i)));
   }
 
   private Planned.Change insert() {
