@@ -2,8 +2,10 @@ package io.isochron.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.nodeapi.HealthCalls;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** A machine can be lost only if the others are whole and at work, and not just answering. */
@@ -63,6 +65,19 @@ class CouldLoseTest {
           scene.clock.sleep(Duration.ofSeconds(5));
           assertThat(outages(scene, "row-1"))
               .containsExactly("a commit needs engine nodes in two machines");
+        });
+  }
+
+  @Test
+  void aNodeThatAnswersButCannotWorkIsDown() {
+    Scene.play(
+        List.of("row", "column"),
+        scene -> {
+          HealthCalls.answerPings(
+              scene.wire, scene.catalog, () -> Optional.of("it waits for room"));
+          scene.clock.sleep(Duration.ofSeconds(10));
+
+          assertThat(scene.catalog.state().nodes().get("gateway").up()).isFalse();
         });
   }
 }

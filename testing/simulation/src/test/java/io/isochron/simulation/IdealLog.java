@@ -156,6 +156,11 @@ final class IdealLog {
     seats.replaceAll((_, _) -> new Seat());
   }
 
+  /** Lists a node without any gateway's help. */
+  CompletableFuture<Outcome> seat(Node node) {
+    return leader.append(Entry.untimed(new Request.Seat(node)));
+  }
+
   /** The member that last won an election, if any has. */
   String leader() {
     return leader == null ? null : leader.process.name();

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
 import io.isochron.core.run.RetryingTask;
+import io.isochron.core.run.Scheduler;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a gateway still reads when it cannot reach a majority of the catalog. */
 class NoMajorityTest {
@@ -24,12 +28,14 @@ class NoMajorityTest {
   private final SimNode reader = gateways.getFirst();
   private final SimNode other = gateways.getLast();
   private SqlClient sql;
+  private Scheduler clock;
 
   /** The row's value is 20 at delta 2, and 30 at delta 3. */
   private void play(Runnable test) {
     world.run(
         Duration.ofMinutes(10),
         clock -> {
+          this.clock = clock;
           cluster.nodes.forEach(cluster::start);
           RetryingTask.repeat(clock, "heartbeats", Duration.ofMillis(200), cluster.log::tick);
           sql = new SqlClient(new Sessions(cluster, clock, new Ledger()));
@@ -108,5 +114,43 @@ class NoMajorityTest {
           requireRefused(AT_2, SqlState.UNAVAILABLE);
           requireRefused(AT_2 + " WHERE k = 1", SqlState.UNAVAILABLE);
         });
+  }
+
+  @Test
+  void gatewaysThatAreAllCutOffLearnFromAnEngineNodeWhatANewOneHasDropped() {
+    play(
+        () -> {
+          sql.runOn(other, "CREATE VIEW old AS " + AT_2);
+          assertThat(sql.runOn(reader, "SELECT v FROM old")).containsExactly("20");
+          gateways.forEach(gateway -> cut(gateway, members));
+          SimNode added = cluster.add(Node.GATEWAY);
+          Futures.join(cluster.log.seat(added.member)).accepted();
+          cluster.start(added);
+          while (added.gateway == null) {
+            clock.sleep(Duration.ofMillis(100));
+          }
+
+          sql.runOn(added, "DROP VIEW old");
+          requireRefused("SET delta = 2; SELECT v FROM old", SqlState.UNDEFINED_TABLE);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a dead gateway looks like one that is on the catalog's side",
+      withExceptions = AssertionError.class)
+  void namedDeltasAreReadThoughAGatewayDiedWithTheMajority() {
+    List<String> answers = new ArrayList<>();
+    play(
+        () -> {
+          members.subList(0, 2).forEach(member -> member.crash(SimDisk.Crash.PROCESS));
+          other.crash(SimDisk.Crash.PROCESS);
+          try {
+            answers.addAll(sql.runOn(reader, AT_2));
+          } catch (IsochronException e) {
+            answers.add(e.getMessage());
+          }
+        });
+    assertThat(answers).containsExactly("20");
   }
 }

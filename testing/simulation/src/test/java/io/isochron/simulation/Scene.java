@@ -121,7 +121,7 @@ final class Scene {
   /** The same: what comes between a host and its disk. */
   UnaryOperator<Disk> hostDisk = disk -> disk;
 
-  private final Network wire;
+  final Network wire;
   private final SimWorld world;
   private final UnaryOperator<String> zones;
   final Archiver archiver;

@@ -52,6 +52,13 @@ class SecondZoneTest {
     return catalog;
   }
 
+  private static void leadFromInside(Members members) {
+    members.stop(OUTSIDE);
+    members.leaderAmong(INSIDE);
+    members.start(OUTSIDE);
+    members.awaitRunning(OUTSIDE);
+  }
+
   private static Command commitOf(Members members, Catalog catalog, String label) {
     Command open = new Command.Open("ada", new Command.Claim(List.of(), null, label, false));
     return new Command.Commit(
@@ -89,14 +96,15 @@ class SecondZoneTest {
   void aCommitThatMissedTheSecondZoneIsRefusedOnceThatZoneKnowsItAndNoRecoveryKeepsIt() {
     try (Members members = lopsided(10_000)) {
       Catalog catalog = join(members);
-      members.stop(OUTSIDE);
+      leadFromInside(members);
       Command commit = commitOf(members, catalog, "refused");
+      members.cut(OUTSIDE, THREE);
       var answer = CompletableFuture.supplyAsync(() -> catalog.submit(commit, members.deadline()));
       members.await(
           "it is logged", () -> INSIDE.stream().allMatch(it -> holds(members, it, commit)));
       members.join("gateway-2");
 
-      members.start(OUTSIDE);
+      members.heal();
       assertThatThrownBy(answer::join).hasMessageContaining("nothing was saved");
       catalog.submit(new Command.Abort(((Command.Commit) commit).write()), members.deadline());
       members.assertHolds(catalog, 0);
@@ -115,10 +123,7 @@ class SecondZoneTest {
     try (Members members = lopsided(10_000)) {
       Catalog catalog = join(members);
       long deltas = members.commit(catalog, 3);
-      members.stop(OUTSIDE);
-      members.leaderAmong(INSIDE);
-      members.start(OUTSIDE);
-      members.awaitRunning(OUTSIDE);
+      leadFromInside(members);
       Command commit = commitOf(members, catalog, "label-" + (deltas + 1));
       members.spare((_, _) -> !holds(members, OUTSIDE, commit));
       members.cut(OUTSIDE, THREE);

@@ -33,6 +33,7 @@ final class PastReads {
   private static final Logger LOG = LoggerFactory.getLogger(PastReads.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final int MOST_CATCH_UPS = 3;
+  private static final int ENGINE_NODES_ASKED = 3;
 
   private final Network network;
   private final Scheduler scheduler;
@@ -93,6 +94,7 @@ final class PastReads {
 
   /** Empty unless every other gateway answers, and this one has or can get all that each has. */
   private Optional<CatalogState> askGateways() {
+    askEngineNodes();
     try {
       for (int attempt = 0; attempt < MOST_CATCH_UPS; attempt++) {
         CatalogState asked = mirror.state();
@@ -117,16 +119,36 @@ final class PastReads {
     return Optional.empty();
   }
 
-  /** A gateway of another cluster or from after a recovery has no entries that continue these. */
-  private boolean catchUp(Node gateway, Known theirs) {
+  /** One that still follows the catalog knows of the gateways that have been added since. */
+  private void askEngineNodes() {
+    CompletableFuture<Runnable> first = new CompletableFuture<>();
+    mirror.state().nodes().values().stream()
+        .filter(node -> node.isEngine() && node.up())
+        .limit(ENGINE_NODES_ASKED)
+        .forEach(
+            node ->
+                Futures.when(
+                    network.call(node.address(), CatalogMethods.KNOWN, Done.DONE, TIMEOUT),
+                    theirs -> first.complete(() -> catchUp(node, theirs)),
+                    _ -> {}));
+    try {
+      if (scheduler.awaitDone(first, TIMEOUT)) {
+        Futures.join(first).run();
+      }
+    } catch (IsochronException e) {
+      LOG.debug("An engine node has not passed on its entries: {}", e.getMessage());
+    }
+  }
+
+  /** A node of another cluster or from after a recovery has no entries that continue these. */
+  private boolean catchUp(Node node, Known theirs) {
     Known own = mirror.known(mirror.state().clusterId());
     if (!theirs.clusterId().equals(own.clusterId())) {
       return false;
     }
     if (theirs.index() > own.index()) {
       mirror.advance(
-          Futures.join(network.call(gateway.address(), CatalogMethods.RELAY, own, TIMEOUT))
-              .events());
+          Futures.join(network.call(node.address(), CatalogMethods.RELAY, own, TIMEOUT)).events());
     }
     return theirs.index() <= mirror.state().index();
   }
