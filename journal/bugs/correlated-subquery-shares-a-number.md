@@ -6,3 +6,5 @@ A correlated subquery ran once for each distinct row of outer values, or became 
 Such a subquery now [runs for each row](../volatile-calls.md). One that calls only `random` or `clock_timestamp` no longer becomes a join either, and is slower.
 
 Test: `types/volatile.sql`, which counts the calls beside PostgreSQL.
+
+A model tester of this fix found that it also repeated a call within `LATERAL` that no outer row reaches. That is a join again.

@@ -6,3 +6,5 @@ The planner works out the digits of a sum or a literal so as to compute in longs
 That holds for lengths, digits of seconds and arrays too. A bare NUMERIC is slower to sum than one of at most 18 digits, so a query that wants one must cast.
 
 Test: `types/derived.sql`.
+
+A model tester of this fix found that a NULL in a `CASE` or a `UNION` still counted as declared. No constant does now.

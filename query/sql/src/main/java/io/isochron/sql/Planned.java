@@ -42,16 +42,6 @@ public sealed interface Planned {
       List<DataType> parameterTypes,
       Map<Tables.Reference, Tables.Relation> resolved)
       implements Planned {
-    public Select(
-        Plan plan,
-        List<String> names,
-        @Nullable PointRead pointRead,
-        Map<Integer, Boolean> currentReads,
-        List<DataType> parameterTypes,
-        Map<Tables.Reference, Tables.Relation> resolved) {
-      this(plan, names, plan.types(), pointRead, currentReads, parameterTypes, resolved);
-    }
-
     /** The result as the columns of a view. */
     public List<Column> columns() {
       List<DataType> types = plan.types();

@@ -170,7 +170,9 @@ public final class ViewDefinitions {
     List<String> names =
         Stream.concat(given.stream(), query.names().stream().skip(given.size())).toList();
     TableStatements.requireDistinct(names);
-    return new Planned.Select(query.plan(), names, null, Map.of(), List.of(), Map.of()).columns();
+    return new Planned.Select(
+            query.plan(), names, query.declaredTypes(), null, Map.of(), List.of(), Map.of())
+        .columns();
   }
 
   private static String kind(boolean materialized) {

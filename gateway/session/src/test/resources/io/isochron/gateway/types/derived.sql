@@ -14,3 +14,8 @@ create table kept as select * from (select lane, charge, kg::numeric(8, 1) kg, a
 insert into kept values ('B', 0.126, 0.26, '2027-01-07 12:00:00.25', '{0.26}')
 insert into kept (lane) values ('Rotterdam')
 select * from kept
+
+-- A NULL or a number beside such a column takes the limit away
+create table chosen as select case when id = 1 then charge end some_only, coalesce(charge, 0.5) filled, charge from lines union all select charge, charge, null from lines
+insert into chosen values (0.0625, 0.0625, 0.0625)
+select * from chosen

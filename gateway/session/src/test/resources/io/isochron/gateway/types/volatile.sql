@@ -59,3 +59,10 @@ insert into lots select id from invoices
 (select currval('s'))
 (select bool_and((select 2 * max(total) = sum(total) from (select sum(nextval('s')) total from offices where offices.id <= office group by rollup (prefix)) t)) from invoices)
 (select currval('s'))
+
+-- A call within an aggregate, one that no outer row reaches, and one that ORDER BY spells out
+(select count(side) from (select case sum(nextval('s')) % 2 when 0 then 'even' when 1 then 'odd' end side from invoices group by id) t)
+(select currval('s'))
+(select count(distinct r) from invoices, lateral (select r from (select random() r) d, offices where offices.id = office) l)
+(select nextval('s') from invoices order by nextval('s'))
+(select currval('s'))

@@ -14,7 +14,6 @@ import io.isochron.executor.plan.Types;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.logical.Digits;
 import io.isochron.sql.logical.Relation;
-import io.isochron.sql.logical.Volatility;
 import io.isochron.sql.logical.Workspace;
 import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayDeque;
@@ -145,8 +144,9 @@ final class ExprBinder {
 
   private Expr choice(SqlCase choice) {
     SqlNode operand = operandOf(choice);
+    int calls = queries.binding.volatileCalls();
     List<Expr> value = operand == null ? List.of() : List.of(bind(operand));
-    if (!Volatility.affects(value)) {
+    if (queries.binding.volatileCalls() == calls) {
       return choice(choice, this::bind);
     }
     return queries

@@ -238,7 +238,8 @@ final class SelectBinder {
     Function<SqlNode, Expr> term =
         node ->
             Objects.requireNonNullElseGet(
-                output(syntax, node, names, values::get, "ORDER BY"), () -> binder.apply(node));
+                output(syntax, node, names, values::get, "ORDER BY"),
+                () -> VolatileCalls.among(values, binder.apply(node)));
     return order.stream().map(it -> sortKey(it, term)).toList();
   }
 

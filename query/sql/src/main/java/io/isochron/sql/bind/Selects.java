@@ -35,7 +35,7 @@ public final class Selects {
     return new Planned.Select(
         plan,
         query.names(),
-        new Digits(binding.workspace()).declaredTypes(query),
+        Digits.declaredTypes(binding.workspace(), query),
         namesOthers ? null : pointRead(plan),
         binding.uses().currentReads(),
         binding.parameterTypes(),

@@ -2,6 +2,7 @@ package io.isochron.sql.bind;
 
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Types;
 import io.isochron.sql.CatalogFunction;
@@ -12,6 +13,24 @@ import java.util.List;
 /** Binds the calls of {@link VolatileFunction}s. */
 final class VolatileCalls {
   private VolatileCalls() {}
+
+  /** The one of some values that is written as this one is, calls and all, or else this one. */
+  static Expr among(List<Expr> values, Expr value) {
+    return VolatileFunction.isCalledBy(value)
+        ? values.stream()
+            .filter(it -> unnumbered(it).equals(unnumbered(value)))
+            .findFirst()
+            .orElse(value)
+        : value;
+  }
+
+  private static Expr unnumbered(Expr expr) {
+    Expr whole = ExprTrees.mapOperands(expr, VolatileCalls::unnumbered);
+    return whole instanceof Expr.SessionCall call && VolatileFunction.named(call.name()).isPresent()
+        ? new Expr.SessionCall(
+            call.name(), call.arguments().subList(0, call.arguments().size() - 1), call.type())
+        : whole;
+  }
 
   static Expr bind(VolatileFunction function, List<Expr> given, Binding binding) {
     List<Expr> arguments = new ArrayList<>(given);

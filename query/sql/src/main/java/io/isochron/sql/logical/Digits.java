@@ -19,14 +19,23 @@ public final class Digits {
   private final Workspace workspace;
   private final IdentityHashMap<Node, Map<Expr.Input, Boolean>> known = new IdentityHashMap<>();
 
+  /** A cast of a constant is folded, and then looks like one that the planner has added. */
+  private final boolean guessesForConstants;
+
   public Digits(Workspace workspace) {
-    this.workspace = workspace;
+    this(workspace, true);
   }
 
-  /** The types that the columns of a table made from a query get. */
-  public List<DataType> declaredTypes(Relation query) {
+  private Digits(Workspace workspace, boolean guessesForConstants) {
+    this.workspace = workspace;
+    this.guessesForConstants = guessesForConstants;
+  }
+
+  /** The types of the columns of a table made from a query. In doubt, they have no limit. */
+  public static List<DataType> declaredTypes(Workspace workspace, Relation query) {
+    Digits digits = new Digits(workspace, false);
     return query.values().stream()
-        .map(it -> areDeclared(it, query.node()) ? it.type() : it.type().unlimited())
+        .map(it -> digits.areDeclared(it, query.node()) ? it.type() : it.type().unlimited())
         .toList();
   }
 
@@ -48,6 +57,7 @@ public final class Digits {
           case Expr.Case choice ->
               Stream.concat(choice.results().stream(), Stream.of(choice.otherwise()))
                   .allMatch(it -> areDeclared(it, node));
+          case Expr.Literal _ when !guessesForConstants -> false;
           // A number has just the digits that it needs, unless it has been given a type.
           case Expr.Literal literal ->
               literal.value() == null

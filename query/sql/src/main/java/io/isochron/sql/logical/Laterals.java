@@ -92,7 +92,7 @@ public final class Laterals {
     if (conditions.isEmpty() && right.equals(Node.ONE_ROW)) {
       return left;
     }
-    if (Volatility.affects(right)) {
+    if (drawsForEachRow(right)) {
       return null;
     }
     if (conditions.isEmpty() && right instanceof Node.Group group && group.keys().isEmpty()) {
@@ -107,6 +107,12 @@ public final class Laterals {
     return kind == JoinKind.INNER
         ? Node.filter(new Node.Join(kind, left, rest, List.of()), lifted)
         : new Node.Join(kind, left, rest, lifted);
+  }
+
+  private boolean drawsForEachRow(Node node) {
+    return Volatility.affects(Nodes.expressions(node))
+        ? reads(node, leftColumns)
+        : Nodes.inputs(node).stream().anyMatch(this::drawsForEachRow);
   }
 
   /** {@code unnest} of the left's arrays, as a repetition of its rows. Null for anything else. */
