@@ -36,7 +36,7 @@ public final class ValueFormats {
       case UUID -> new UuidText();
       case BYTEA -> new ByteaText(strict);
       case INTERVAL -> new IntervalText();
-      case ARRAY -> new ArrayText(type, text(type.element(), zone));
+      case ARRAY -> new ArrayText(type, text(type.element(), zone, strict));
     };
   }
 

@@ -73,7 +73,7 @@ final class ColdMove {
   private void build(ShipmentsTable table) throws SQLException, IOException {
     for (int version = 0; version <= options.deltas; version++) {
       List<Path> files = workload.write(version, options.files, folder);
-      judge.acknowledged(Loader.run(settings, files));
+      judge.acknowledged(Loader.run(settings, workload, files));
       files.forEach(TextFiles::delete);
       table.awaitApplied(judge.deltas().getLast());
       table.totals(version);

@@ -3,6 +3,7 @@ package io.isochron.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.cli.kestrel.ShipmentsTable;
+import io.isochron.cli.kestrel.Workload;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.core.error.SqlState;
 import java.io.BufferedReader;
@@ -18,10 +19,12 @@ final class Loader {
   private Loader() {}
 
   /** Runs {@code isochron load} as a user would, and returns as soon as it prints its delta. */
-  static long run(ConnectionSettings settings, List<Path> files) throws IOException {
+  static long run(ConnectionSettings settings, Workload workload, List<Path> files)
+      throws IOException {
     String launcher = System.getProperty("isochron.launcher", "isochron");
     List<String> command =
         new ArrayList<>(List.of(launcher, "load", ShipmentsTable.NAME, "--no-header"));
+    command.add("--columns=" + String.join(",", workload.shape().columns()));
     files.forEach(file -> command.add(file.toString()));
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);

@@ -173,7 +173,7 @@ final class MainJob {
 
   private long commit(List<Path> files) throws IOException {
     judge.loading();
-    long delta = Loader.run(settings, files);
+    long delta = Loader.run(settings, workload, files);
     judge.acknowledged(delta);
     return delta;
   }

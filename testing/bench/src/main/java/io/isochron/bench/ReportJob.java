@@ -52,7 +52,7 @@ final class ReportJob {
       for (int version = 0; version <= DELTAS; version++) {
         List<Path> files = workload.write(version, options.files, folder);
         judge.loading();
-        judge.acknowledged(Loader.run(settings, files));
+        judge.acknowledged(Loader.run(settings, workload, files));
         files.forEach(TextFiles::delete);
       }
       table.awaitApplied(judge.deltas().getLast());

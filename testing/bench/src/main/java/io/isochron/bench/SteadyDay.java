@@ -110,7 +110,7 @@ final class SteadyDay {
     judge.acknowledged(
         files.size() == 1
             ? table.copyIn(files.getFirst())
-            : Loader.run(cluster.connection(), files));
+            : Loader.run(cluster.connection(), workload, files));
     table.awaitApplied(judge.deltas().getLast());
     double took = Clock.secondsSince(start);
     files.forEach(TextFiles::delete);

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -517,5 +518,33 @@ class LoadingTest extends OnCluster {
       assertThat(gateway.wentWrong()).isTrue();
     }
     assertThat(Files.readAllLines(file)).startsWith("id").hasSize(1001).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anExportLeavesNoSettingToAPoolsNextClient(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE pooled (id BIGINT PRIMARY KEY)", "INSERT INTO pooled VALUES (1)");
+    for (String lasting : List.of("SET delta", "SET TimeZone")) {
+      try (var gateway = new FaultyGateway(cluster.connection(), Fault.HOLDS, lasting)) {
+        gateway.release();
+        new Export("pooled", "latest", Export.Format.CSV, 2, false)
+            .to(folder.resolve("a"), gateway.alone());
+        assertThat(gateway.wentWrong()).isFalse();
+      }
+    }
+    assertThat(Files.readAllLines(folder.resolve("a"))).containsExactly("id", "1");
+  }
+
+  @Test
+  void rowsOfNullsSurviveAnExportAndALoad(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE voids (n INT)", "INSERT INTO voids VALUES (NULL), (NULL)");
+    Path file = folder.resolve("a.csv");
+    new Export("voids", "latest", Export.Format.CSV, 1, false).to(file, cluster.connection());
+    Dialect asWritten =
+        new Dialect(
+            true, List.of(), 0, UTF_8, null, null, null, null, null, null, ZoneOffset.UTC, true);
+    load(
+        cluster.connection(),
+        new Load("voids", List.of(file), asWritten, null, Duration.ZERO, 0, false, 0));
+    assertThat(first.rows("SELECT count(*), count(n) FROM voids")).containsExactly("4,0");
   }
 }

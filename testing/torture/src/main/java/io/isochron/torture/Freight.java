@@ -87,7 +87,9 @@ final class Freight implements AutoCloseable {
   long load() throws SQLException {
     List<Path> files = workload.write(judge.deltas().size(), FILES, run.folder);
     judge.loading();
-    long delta = Loader.load(settings, Load.of(ShipmentsTable.NAME, files), run::note);
+    long delta =
+        Loader.load(
+            settings, Load.of(ShipmentsTable.NAME, workload.shape().columns(), files), run::note);
     judge.acknowledged(delta);
     files.forEach(TextFiles::delete);
     return delta;

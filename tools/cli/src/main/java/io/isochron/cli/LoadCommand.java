@@ -52,7 +52,7 @@ final class LoadCommand {
                            The default is to do so where it is faster, as behind a slow link.
 
       A file is refused, with the option to use, where it can be read in two ways:
-        --no-header        The columns are the table's, then sys_op if there is one more.
+        --no-header        The columns are the table's, unless --columns names them.
         --columns A,-,C    The file's columns, whatever its header says. - leaves one out.
         --skip N           Passes over the first N lines.
         --delimiter C      One character, or tab. The default is , ; tab or |, as fits.

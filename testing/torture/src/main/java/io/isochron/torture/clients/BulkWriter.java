@@ -204,7 +204,9 @@ public final class BulkWriter implements AutoCloseable {
     for (byte[] piece : cargo.pieces()) {
       files.add(Files.write(folder.resolve(label + "-" + files.size() + ".csv"), piece));
     }
-    Load load = Load.of(table.name, files).labelled(label);
+    Load load =
+        Load.of(table.name, List.of("c0", "c1", "c2", "c3", "c4", "c5", "sys_op"), files)
+            .labelled(label);
     patience.until(
         label + " is loaded",
         () ->

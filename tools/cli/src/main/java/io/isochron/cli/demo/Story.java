@@ -153,7 +153,11 @@ final class Story {
     List<Path> files = workload.write(judge.deltas().size(), FILES, scratch.folder());
     judge.loading();
     long start = System.nanoTime();
-    long delta = Loader.load(settings, Load.of(ShipmentsTable.NAME, files), this::noteRetry);
+    long delta =
+        Loader.load(
+            settings,
+            Load.of(ShipmentsTable.NAME, workload.shape().columns(), files),
+            this::noteRetry);
     judge.acknowledged(delta);
     display.note("Committed as delta %d in %.2f s.", delta, (System.nanoTime() - start) / 1e9);
     return delta;

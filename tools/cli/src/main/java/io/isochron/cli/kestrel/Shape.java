@@ -1,6 +1,7 @@
 package io.isochron.cli.kestrel;
 
-import java.util.stream.Collectors;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * What kind of table and deltas a workload has, whatever its size.
@@ -20,8 +21,14 @@ public record Shape(Key key, Width width, int newPercent, boolean even) {
 
   /** The columns of a line of a delta, for {@code COPY}. */
   public String copyColumns() {
-    return width.definitions.stream()
-        .map(column -> column.substring(0, column.indexOf(' ')))
-        .collect(Collectors.joining(", ", "(" + key.columns + ", ", ", sys_op)"));
+    return "(" + String.join(", ", columns()) + ")";
+  }
+
+  /** The same for a load. */
+  public List<String> columns() {
+    List<String> names = new ArrayList<>(List.of(key.columns.split(", *", -1)));
+    width.definitions.forEach(column -> names.add(column.substring(0, column.indexOf(' '))));
+    names.add("sys_op");
+    return names;
   }
 }

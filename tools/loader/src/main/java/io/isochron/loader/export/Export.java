@@ -87,11 +87,16 @@ public record Export(
       try (Connections connections = gateways.another()) {
         WireConnection first = connections.open(turn, Duration.ZERO);
         connected = true;
-        fixed = first.run("SET delta = " + Sql.literal(fixed) + "; SELECT read_delta()").getFirst();
-        String setUp = "SET TimeZone = 'UTC'; SET delta = " + Sql.literal(fixed) + "; ";
-        first.run(setUp);
+        // Only SET LOCAL, since a pooler may hand the connection to a stranger afterwards.
+        fixed =
+            first
+                .run("SET LOCAL delta = " + Sql.literal(fixed) + "; SELECT read_delta()")
+                .getFirst();
+        String setUp = "SET LOCAL TimeZone = 'UTC'; SET LOCAL delta = " + Sql.literal(fixed) + "; ";
+        first.run("BEGIN; " + setUp);
         List<Field> fields = first.describe("SELECT * FROM " + Sql.table(Sql.tableName(table)));
         requireTable(first, fields);
+        first.run("ROLLBACK");
         begun = true;
         copy(connections, turn, setUp, fields, destination.out());
         if (destination instanceof Destination.Replacement file) {

@@ -67,7 +67,12 @@ final class CsvFile {
 
   CsvRecords records(Chunks chunks) {
     return new CsvRecords(
-        source, chunks.asStream(), dialect, layout.delimiter(), layout.firstLine() - 1);
+        source,
+        chunks.asStream(),
+        dialect,
+        layout.delimiter(),
+        layout.firstLine() - 1,
+        layout.emptyLineIsRow());
   }
 
   /** Makes a pass over the values that are not text. */

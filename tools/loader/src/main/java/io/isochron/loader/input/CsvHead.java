@@ -126,7 +126,8 @@ final class CsvHead {
     Reading best = new Reading(delimiter, records, 0, 0, null);
     try (FileChannel file = FileChannel.open(source.path());
         InputStream content = source.decompress(file)) {
-      CsvRecords reader = new CsvRecords(source, content, dialect, delimiter, dialect.skip());
+      CsvRecords reader =
+          new CsvRecords(source, content, dialect, delimiter, dialect.skip(), false);
       for (Cells cells = reader.next(); cells != null; cells = reader.next()) {
         if (cells.filled() == 0
             && (namesInFile
@@ -189,6 +190,8 @@ final class CsvHead {
     Cells first = reading.records.get(reading.start);
     List<@Nullable Field> fields = fields(reading, first);
     List<Cells> rows = rows(reading);
+    boolean hasNullRows =
+        dialect.asWritten() && table.takesNullRows() && fields.containsAll(table.fields());
     boolean padded = false;
     boolean quotesAll = !rows.isEmpty();
     boolean anyTyped = false;
@@ -196,11 +199,13 @@ final class CsvHead {
       Field field = fields.get(i);
       boolean typed = field != null && !TableColumns.isText(field);
       anyTyped |= typed;
+      boolean keepsBlanks =
+          dialect.asWritten() && field != null && field.type().equals(DataType.JSON);
       padded |=
           namesInFile && field != null && first.isPadded(i) && !field.name().equals(first.get(i));
       for (Cells row : rows) {
-        padded |= typed && i < row.size() && row.isPadded(i);
-        quotesAll &= row.quoted().get(i) || row.filled() == 0;
+        padded |= typed && !keepsBlanks && i < row.size() && row.isPadded(i);
+        quotesAll &= row.quoted().get(i) || row.filled() == 0 && !hasNullRows;
       }
     }
     requireExactNumbers(fields, rows);
@@ -215,7 +220,8 @@ final class CsvHead {
         fields,
         dialect.header() ? first.values() : List.of(),
         Objects.requireNonNullElse(dialect.trim(), padded),
-        quotesAll && anyTyped);
+        quotesAll && anyTyped,
+        hasNullRows);
   }
 
   private static long lineAfter(Cells cells) {
@@ -254,13 +260,7 @@ final class CsvHead {
       }
       return named;
     }
-    List<@Nullable Field> fields = new ArrayList<>(table.fields());
-    if (first.size() > fields.size()) {
-      fields.add(TableColumns.OPERATION);
-      notes.accept(
-          "the rows have one more cell than the table has columns, which is taken for sys_op: 1 deletes");
-    }
-    return fields;
+    return new ArrayList<>(table.fields());
   }
 
   /**

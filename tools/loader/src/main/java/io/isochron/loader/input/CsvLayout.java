@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param trim whether blanks around unquoted text are padding
  * @param quotesAll whether even numbers and dates are quoted, so that NULL may be written {@code
  *     ""}
+ * @param hasNullRows whether a row of empty cells is one of NULLs, as in an export
  */
 record CsvLayout(
     char delimiter,
@@ -21,7 +22,12 @@ record CsvLayout(
     List<@Nullable Field> fields,
     List<String> header,
     boolean trim,
-    boolean quotesAll) {
+    boolean quotesAll,
+    boolean hasNullRows) {
+
+  boolean emptyLineIsRow() {
+    return hasNullRows && fields.size() == 1;
+  }
 
   /**
    * What the cells of a further header would be. There are none if some column is not text, for

@@ -35,7 +35,13 @@ final class CsvRecords {
   private final Iterator<Cells> records;
 
   /** Begins after {@code skipped} lines. The caller closes the content. */
-  CsvRecords(Source source, InputStream content, Dialect dialect, char delimiter, long skipped) {
+  CsvRecords(
+      Source source,
+      InputStream content,
+      Dialect dialect,
+      char delimiter,
+      long skipped,
+      boolean emptyLineIsRow) {
     this.source = source;
     this.dialect = dialect;
     this.skipped = skipped;
@@ -60,6 +66,7 @@ final class CsvRecords {
     }
     records =
         CsvReader.builder()
+            .skipEmptyLines(!emptyLineIsRow)
             .fieldSeparator(delimiter)
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -70,7 +77,7 @@ final class CsvRecords {
             .iterator();
   }
 
-  /** The next record that is not an empty line, or null after the last. */
+  /** The next record, or null after the last. */
   @Nullable Cells next() {
     try {
       return records.hasNext() ? records.next() : null;
@@ -132,6 +139,11 @@ final class CsvRecords {
       }
       values.add(new String(buffer, offset, length));
       quotes.set(index, quoted);
+    }
+
+    @Override
+    protected void handleEmpty() {
+      values.add("");
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.isochron.loader.input;
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -85,7 +86,7 @@ final class CsvRows implements Rows {
 
   /** Blanks in quotes are text, and so are those in a full row of a file that is not padded. */
   private boolean isBlank(Cells row) {
-    if (row.filled() > 0) {
+    if (row.filled() > 0 || layout.hasNullRows() && row.size() == layout.fields().size()) {
       return false;
     }
     boolean hasBlanks = !String.join("", row.values()).isEmpty();
@@ -117,9 +118,14 @@ final class CsvRows implements Rows {
       if (!dialect.asWritten()) {
         Numbers.requireUnrounded(Cells.strip(row.get(index)), field);
       }
-      return TableColumns.isText(field)
-          ? text(row.get(index), row.quoted().get(index))
-          : typed(Cells.strip(row.get(index)), field);
+      if (!TableColumns.isText(field)) {
+        String typed = typed(Cells.strip(row.get(index)), field);
+        // JSON keeps its text, blanks and all.
+        if (typed == null || !field.type().equals(DataType.JSON)) {
+          return typed;
+        }
+      }
+      return text(row.get(index), row.quoted().get(index));
     } catch (IsochronException e) {
       if (e.state() != SqlState.INVALID_TEXT
           && e.state() != SqlState.INVALID_DATETIME
@@ -169,6 +175,8 @@ final class CsvRows implements Rows {
       case DECIMAL, DOUBLE -> numbers.tidy(value, field);
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
           Dates.tidy(value, field.type().kind(), dialect, () -> notation.orderFor(field, value));
+      case TIME -> Dates.requireClockAlone(value, dialect);
+      case ARRAY -> MomentArrays.map(field, value, this::tidy);
       default -> value;
     };
   }

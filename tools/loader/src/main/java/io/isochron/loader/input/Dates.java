@@ -65,6 +65,8 @@ final class Dates {
   private static final Pattern MIDNIGHT = Pattern.compile("(?i)[0:.]+(?:\\s*am)?|12[0:.]+\\s*am");
   private static final Pattern NO_OFFSET = Pattern.compile("(?i)(?:z|utc|gmt|[-+]\\s*[0:]+)?");
 
+  private static final Pattern CLOCK =
+      Pattern.compile("(?i)allballs|t?[\\d:.]+\\s*(?:[ap]m\\s*)?(?<utc>z|utc|gmt|\\+[0:]+)?");
   private static final Pattern ISO_DAY = Pattern.compile("\\d{4,}-\\d\\d-\\d\\d");
 
   /** A time, a dash, and either an offset or a second time. After a T it is always an offset. */
@@ -280,9 +282,7 @@ final class Dates {
           "\"%s\" has a time, which a DATE would drop; remove it, or make the column a TIMESTAMP"
               .formatted(value));
     }
-    boolean utcIsForeign =
-        !dialect.asWritten() && !dialect.zone().normalized().equals(ZoneOffset.UTC);
-    if (kind == DataType.Kind.TIMESTAMP && (shifts || utcIsForeign && !zone.isEmpty())) {
+    if (kind == DataType.Kind.TIMESTAMP && (shifts || utcIsForeign(dialect) && !zone.isEmpty())) {
       throw SqlState.INVALID_DATETIME.error(
           "\"%s\" has a zone, which a TIMESTAMP would drop; remove it, or make the column a TIMESTAMPTZ"
               .formatted(value));
@@ -300,6 +300,24 @@ final class Dates {
         && (time != null || !zone.isEmpty())) {
       LocalTimes.requireOneInstant(day + rest, zone, dialect.zone());
     }
+  }
+
+  private static boolean utcIsForeign(Dialect dialect) {
+    return !dialect.asWritten() && !dialect.zone().normalized().equals(ZoneOffset.UTC);
+  }
+
+  /** Returns a value for a TIME, unless the column would drop a part of it. */
+  static String requireClockAlone(String value, Dialect dialect) {
+    Matcher clock = CLOCK.matcher(value);
+    if (!clock.matches() || clock.group("utc") != null && utcIsForeign(dialect)) {
+      throw SqlState.INVALID_DATETIME.error(
+          "\"%s\" is not one time of day, and a TIME would drop a second one, a zone or a date; write it as 10:30"
+              .formatted(value));
+    }
+    if (NANOSECONDS.matcher(value).find()) {
+      throw hasNanoseconds(value);
+    }
+    return value;
   }
 
   static IsochronException hasNanoseconds(String value) {

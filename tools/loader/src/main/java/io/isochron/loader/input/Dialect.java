@@ -51,8 +51,13 @@ public record Dialect(
 
   /** With nothing said but whether there is a header. */
   public static Dialect of(boolean header) {
+    return of(header, List.of());
+  }
+
+  /** The same, and what the columns are. */
+  public static Dialect of(boolean header, List<String> columns) {
     return new Dialect(
-        header, List.of(), 0, UTF_8, null, null, null, null, null, null, ZoneOffset.UTC, false);
+        header, columns, 0, UTF_8, null, null, null, null, null, null, ZoneOffset.UTC, false);
   }
 
   /**

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Watches a file that is sent unread for a line that begins as one of the {@link Lookalikes} would.
- * It looks at first words only, so it may be wrong, which costs a second reading.
+ * Watches a file that is sent unread for a line that begins as one of the {@link Lookalikes} would,
+ * or is blank. It looks at first words only, so it may be wrong, which costs a second reading.
  */
 final class LineStarts {
   private static final long ONES = 0x0101010101010101L;
@@ -24,6 +24,11 @@ final class LineStarts {
   private int recent;
 
   private boolean inRest;
+
+  /** Whether the line has begun, and has had only blanks, quotes and delimiters. */
+  private boolean isBlank;
+
+  private boolean isFilled;
 
   LineStarts(CsvLayout layout) {
     List<String> all = new ArrayList<>(Lookalikes.TOTAL_WORDS);
@@ -51,12 +56,22 @@ final class LineStarts {
       if (inRest) {
         at = lineEnd(bytes, at);
         inRest = at == bytes.limit();
+        recent = inRest ? 0 : bytes.get(at);
         continue;
       }
       byte next = bytes.get(at);
       recent = recent << 8 | next & 0xFF;
       if ((recent & 0xFFFFFF) == BYTE_ORDER_MARK) {
         return true;
+      }
+      if (next == '\n' || next == '\r') {
+        if (!isFilled && (recent & 0xFFFF) != ('\r' << 8 | '\n')) {
+          return true;
+        }
+        isFilled = false;
+      } else {
+        isFilled |= (next & 0xFF) > ' ' && next != '"' && next != delimiter;
+        isBlank = !isFilled;
       }
       int letter = next | 0x20;
       if (letter >= 'a' && letter <= 'z') {
@@ -67,14 +82,15 @@ final class LineStarts {
         }
         word = 0;
         inRest = next != '\n' && next != '\r';
+        isFilled = false;
       }
     }
     return false;
   }
 
-  /** Whether the word that has just ended is suspect, as at the end of a file. */
+  /** Whether the word or line that has just ended is suspect, as at the end of a file. */
   boolean isSuspect() {
-    return word != 0 && Arrays.binarySearch(words, word) >= 0;
+    return isBlank || word != 0 && Arrays.binarySearch(words, word) >= 0;
   }
 
   /** Where the next line feed or carriage return is, or the limit. */

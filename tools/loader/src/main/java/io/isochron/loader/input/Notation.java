@@ -178,6 +178,10 @@ final class Notation {
             var _ =
                 days.computeIfAbsent(column.name(), _ -> new KnownDays(true))
                     .read(value, _ -> countDate(found, column, value, place));
+          } else if (column.type().isArray()) {
+            var _ =
+                MomentArrays.map(
+                    column, value, (it, element) -> countDate(found, element, it, place));
           } else if (TableColumns.isNumber(column)) {
             Group group = new Group(column.name(), Numbers.spelling(value));
             countNumber(

@@ -183,9 +183,14 @@ final class ParquetColumn {
     if (value.isEmpty() || value.equals(dialect.nullText())) {
       return null;
     }
-    if (isMoment()) {
-      notation.witness(field, value, place);
-      return tidyMoment(value);
+    if (isMoment() || kind == DataType.Kind.TIME) {
+      return ofWritten(value, field);
+    }
+    if (kind == DataType.Kind.ARRAY) {
+      return MomentArrays.map(field, value, this::ofWritten);
+    }
+    if (kind == DataType.Kind.JSON) {
+      return cell;
     }
     if (TableColumns.isNumber(field) && value.indexOf('.') >= 0) {
       notation.takeForPoint(value, place);
@@ -201,6 +206,13 @@ final class ParquetColumn {
           case DECIMAL, DOUBLE -> numbers.tidy(value, field);
           default -> value;
         };
+  }
+
+  private String ofWritten(String moment, Field column) {
+    notation.witness(column, moment, place);
+    return TableColumns.isMoment(column)
+        ? Dates.tidy(moment, column.type().kind(), dialect, () -> null)
+        : Dates.requireClockAlone(moment, dialect);
   }
 
   private String ofNumber(Number value) {

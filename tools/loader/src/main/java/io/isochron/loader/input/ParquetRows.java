@@ -91,12 +91,7 @@ final class ParquetRows implements Rows {
       fields = fields(source, file, table, dialect);
       groups = file.getFileMetaData().rowGroups();
       direct = tidy || !lieInOrder(groups) ? null : directColumns(file, fields, dialect);
-      if (!dialect.asWritten()) {
-        ArrowTypes.requireNoDuration(
-            source,
-            file.getFileMetaData(),
-            IntStream.range(0, fields.size()).filter(i -> fields.get(i) != null).boxed().toList());
-      }
+      ArrowTypes.requireNoDuration(source, file.getFileMetaData(), fields, dialect.asWritten());
     } catch (IOException | RuntimeException e) {
       throw failure(source, e);
     }

@@ -47,7 +47,10 @@ record PlainPiece(
     try (FileChannel file = FileChannel.open(source.path());
         InputStream content = source.decompress(file)) {
       long from = CsvHead.offsetOfLine(content, layout.firstLine());
-      long to = source.isCompressed() ? Long.MAX_VALUE : endOfRows(file, source.size());
+      long to =
+          source.isCompressed()
+              ? Long.MAX_VALUE
+              : layout.emptyLineIsRow() ? source.size() : endOfRows(file, source.size());
       // A first column that is not text refuses a label, so a total could only be the last line.
       CsvLayout watched =
           wary

@@ -11,9 +11,17 @@ import java.util.Locale;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The columns that a file may name. */
-public record TableColumns(String table, List<Field> fields) {
+/**
+ * The columns that a file may name.
+ *
+ * @param takesNullRows whether it is known that all may be NULL
+ */
+public record TableColumns(String table, List<Field> fields, boolean takesNullRows) {
   public static final Field OPERATION = new Field("sys_op", DataType.INTEGER);
+
+  public TableColumns(String table, List<Field> fields) {
+    this(table, fields, false);
+  }
 
   /** The column with exactly this name, or else the only one that differs in case or blanks. */
   @Nullable Field find(String name) {

@@ -176,13 +176,21 @@ final class Attempt implements AutoCloseable {
     String table = Sql.table(load.tableName());
     owner.ask("BEGIN; SET LOCAL label = " + Sql.literal(label) + "; LOCK TABLE " + table);
     owner.askToDescribe("SELECT * FROM " + table);
+    boolean mayBeExport = load.dialect().asWritten();
+    if (mayBeExport) {
+      owner.ask(
+          "SELECT 1 FROM pg_attribute WHERE attnotnull AND attnum > 0 AND attrelid = "
+              + Sql.literal(table)
+              + "::regclass");
+    }
     // Opens the write to other connections, while the files' heads are being read.
     owner.ask("SELECT write_id()");
     owner.ask(Target.query(load));
     owner.answer();
     opened = true;
     watchdog.watch(label);
-    return new TableColumns(load.tableName(), owner.description());
+    return new TableColumns(
+        load.tableName(), owner.description(), mayBeExport && owner.answer().isEmpty());
   }
 
   /** The table is held, so no load into it commits between this look and this load's end. */

@@ -57,7 +57,12 @@ public record Load(
 
   /** Files without a header, under a new label, into a table that should be free. */
   public static Load of(String table, List<Path> files) {
-    return new Load(table, files, Dialect.of(false), null, Duration.ZERO, 0, false, 0);
+    return of(table, List.of(), files);
+  }
+
+  /** The same for files with these columns. */
+  public static Load of(String table, List<String> columns, List<Path> files) {
+    return new Load(table, files, Dialect.of(false, columns), null, Duration.ZERO, 0, false, 0);
   }
 
   public Load labelled(String label) {

@@ -53,6 +53,7 @@ class ParquetTest {
   @TempDir Path folder;
   private ZoneId zone = ZoneOffset.UTC;
   private Dialect.DecimalMark mark;
+  private boolean asWritten;
   private Map<String, String> footer = Map.of();
 
   @ParameterizedTest
@@ -102,8 +103,18 @@ class ParquetTest {
             "/////3AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAAEAAUAAgABgAHAAwAAAAQABAAAAAAAAESEAAAABgAAAAEAAAAAAAAAAEAAABjAAYACAAGAAYAAAAAAAIA");
     assertThatThrownBy(() -> read(null, 3_600_000_000L, DataType.BIGINT))
         .hasMessageContainingAll("column c", "microseconds");
+    asWritten = true;
+    assertThatThrownBy(() -> read(null, 3_600_000_000L, DataType.INTERVAL))
+        .hasMessageContainingAll("column c", "microseconds");
+    asWritten = false;
     footer = Map.of("ARROW:schema", "////");
     assertThatThrownBy(() -> read(null, 1L, DataType.BIGINT)).hasMessageContaining("cannot read");
+  }
+
+  @Test
+  void jsonKeepsItsOuterBlanks() throws IOException {
+    assertThat(read(LogicalType.string(), " [1] ".getBytes(UTF_8), DataType.JSON))
+        .isEqualTo(" [1] ");
   }
 
   @Test
@@ -390,7 +401,7 @@ class ParquetTest {
   private RowPiece piece(LogicalType logical, Object value, DataType type) throws IOException {
     Source source = Source.of(write(logical, value), new Scratch());
     Dialect dialect =
-        new Dialect(true, List.of(), 0, UTF_8, null, null, null, null, mark, null, zone, false);
+        new Dialect(true, List.of(), 0, UTF_8, null, null, null, null, mark, null, zone, asWritten);
     TableColumns table = new TableColumns("t", List.of(new Field("c", type)));
     Inputs inputs = new Inputs(List.of(source), true, 1);
     Piece byRows = inputs.pieces(table, dialect, true, _ -> {}).getFirst().getFirst();

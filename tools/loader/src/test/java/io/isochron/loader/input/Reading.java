@@ -46,7 +46,7 @@ record Reading(String rows, long digest, int pieces, boolean tidied) {
     return of(TABLE, List.of(file), dialect, tidy);
   }
 
-  private static Reading of(TableColumns table, List<Path> files, Dialect dialect, boolean tidy)
+  static Reading of(TableColumns table, List<Path> files, Dialect dialect, boolean tidy)
       throws SQLException {
     List<Source> sources = files.stream().map(file -> Source.of(file, new Scratch())).toList();
     List<Piece> pieces =
@@ -75,7 +75,7 @@ record Reading(String rows, long digest, int pieces, boolean tidied) {
                         .map(it -> rows.columns()[names.indexOf(it.name())])
                         .toArray(Vector[]::new);
                 for (int row = 0; row < rows.rows(); row++) {
-                  if (columns.length > 0 && columns[0].isNull(row)) {
+                  if (!table.takesNullRows() && columns.length > 0 && columns[0].isNull(row)) {
                     throw rows.locate(SqlState.NOT_NULL_VIOLATION.error("no key"), row, "id");
                   }
                   writer.row(columns, row, out);
