@@ -6,7 +6,7 @@
 
 **Cause.** A dropped view's id passes to the next, and a running query checked its rights by id alone.
 
-**Fix.** It also checks that the id still has its name. A view that is made and granted again under the same name counts as replaced, which does not stop a cursor.
+**Fix.** It also checks that the id still has its name. Before version 4, which uses no id twice, a view that is made and granted again under the same name counts as replaced, which does not stop a cursor.
 
 **Test.** `RightsTest.aReadOfADroppedViewStops...`, seen to fail first.
 

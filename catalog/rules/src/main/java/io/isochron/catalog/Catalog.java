@@ -25,6 +25,9 @@ public interface Catalog {
   /** This run of this node. */
   Boot boot();
 
+  /** The index of the last entry that this run has seen mark it as down, or 0. */
+  long lastMarkedDown();
+
   /** The newest state that this node has heard of. It never goes back. */
   CatalogState state();
 

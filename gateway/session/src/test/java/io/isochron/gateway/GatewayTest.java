@@ -2,6 +2,7 @@ package io.isochron.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.machine.Integrity;
 import io.isochron.catalog.state.Namespace;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -71,5 +72,6 @@ abstract class GatewayTest {
     List<Throwable> halts = List.copyOf(SmallCluster.HALTS);
     SmallCluster.HALTS.clear();
     assertThat(halts).isEmpty();
+    assertThat(Integrity.flaws(SmallCluster.CATALOGS.getFirst().state())).isEmpty();
   }
 }

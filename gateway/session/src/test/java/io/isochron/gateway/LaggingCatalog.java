@@ -127,6 +127,11 @@ final class LaggingCatalog implements Catalog {
   }
 
   @Override
+  public long lastMarkedDown() {
+    return real.lastMarkedDown();
+  }
+
+  @Override
   public Signal changed() {
     return real.changed();
   }

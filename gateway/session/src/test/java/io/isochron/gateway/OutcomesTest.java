@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.isochron.catalog.Command;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** What a client is told of a write, or can learn of it, is what became of it. */
@@ -45,10 +47,20 @@ class OutcomesTest extends GatewayTest {
   }
 
   @Test
-  void aDefinitionWhoseWriteIsCancelledWhileItHoldsATableDoesNotRunAgain() throws SQLException {
+  void aLoneDefinitionWhoseWriteIsCancelledDoesNotRunAgain() throws SQLException {
+    for (int command = 2; command <= 3; command++) {
+      cancelWritesBefore(command);
+      one.refuses(SqlState.ROLLED_BACK, "CREATE VIEW #_v AS TABLE #");
+      two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_v");
+    }
+  }
+
+  @Test
+  void aDefinitionWhoseWriteIsGivenUpWhileItHoldsATableDoesNotRunAgain() throws SQLException {
     giveUpWritesBefore(2);
     one.refuses(SqlState.ROLLED_BACK, "DROP TABLE #");
     assertThat(one.rows()).isEqualTo(UNCHANGED);
+    one.run("DROP TABLE #");
   }
 
   @Test
@@ -74,14 +86,32 @@ class OutcomesTest extends GatewayTest {
   }
 
   private void giveUpWritesBefore(int command) {
+    before(
+        command,
+        () ->
+            SmallCluster.CATALOGS
+                .get(1)
+                .submit(
+                    new Command.Mark(catalogOfOne.boot(), false),
+                    SmallCluster.SCHEDULER.deadline(Duration.ofMinutes(1))));
+  }
+
+  private void cancelWritesBefore(int command) {
+    before(
+        command,
+        () -> {
+          for (long write : catalogOfOne.state().writes().keySet()) {
+            two.run("SELECT cancel_write('" + write + "')");
+          }
+        });
+  }
+
+  private void before(int command, ThrowingCallable action) {
     AtomicInteger left = new AtomicInteger(command);
     catalogOfOne.intercept(
         next -> {
           if (left.decrementAndGet() == 0) {
-            for (long write : catalogOfOne.state().writes().keySet()) {
-              assertThatNoException()
-                  .isThrownBy(() -> two.run("SELECT cancel_write('" + write + "')"));
-            }
+            assertThatNoException().isThrownBy(action);
           }
           return next;
         });

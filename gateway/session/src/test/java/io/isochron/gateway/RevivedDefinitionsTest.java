@@ -51,4 +51,14 @@ class RevivedDefinitionsTest extends WithUsers {
       two.run("DROP CONSUMER #_feed");
     }
   }
+
+  @Test
+  void aCursorEndsWithItsViewThoughAnotherGetsTheNameAndTheGrant() throws SQLException {
+    one.run("CREATE VIEW #_v AS TABLE #; GRANT SELECT ON #_v TO #_ann");
+    Sql reader = logIn(0, "ann", PASSWORD);
+    reader.run("BEGIN; DECLARE c CURSOR FOR TABLE #_v");
+    one.run("DROP VIEW #_v");
+    one.run("CREATE VIEW #_v AS SELECT 1 AS n; GRANT SELECT ON #_v TO #_ann");
+    reader.refuses(SqlState.NOT_PERMITTED, "FETCH ALL FROM c");
+  }
 }

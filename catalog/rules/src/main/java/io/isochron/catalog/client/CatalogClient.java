@@ -228,6 +228,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   }
 
   @Override
+  public long lastMarkedDown() {
+    return follower.lastMarkedDown();
+  }
+
+  @Override
   public CatalogState state() {
     return follower.state();
   }

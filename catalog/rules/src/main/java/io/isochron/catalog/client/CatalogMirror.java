@@ -8,6 +8,7 @@ import io.isochron.catalog.machine.Labels;
 import io.isochron.catalog.machine.Rules;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.CatalogMethods.Event;
 import io.isochron.catalog.wire.CatalogMethods.Known;
@@ -48,6 +49,7 @@ final class CatalogMirror {
   private volatile @Nullable Boot boot;
   private volatile @Nullable Prepared prepared;
   private volatile boolean stopped;
+  private volatile long lastMarkedDown;
 
   CatalogMirror(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -74,6 +76,10 @@ final class CatalogMirror {
   /** Sets what to do when somebody has to wait for a later state. */
   void whenAwaited(Runnable action) {
     whenAwaited = action;
+  }
+
+  long lastMarkedDown() {
+    return lastMarkedDown;
   }
 
   boolean isStopped() {
@@ -148,13 +154,22 @@ final class CatalogMirror {
     }
   }
 
-  private static CatalogState replay(CatalogState state, Event event) {
+  private CatalogState replay(CatalogState state, Event event) {
     CatalogState next =
         Rules.apply(state, event.index(), Entry.decode(event.entry()), Labels.NONE).state();
     invariant(
         next.index() == event.index(),
         "an entry that changed the leader's state changes a follower's");
+    if (isUpIn(state) && !isUpIn(next)) {
+      lastMarkedDown = event.index();
+    }
     return next;
+  }
+
+  private boolean isUpIn(CatalogState state) {
+    Boot run = boot;
+    Node self = run == null ? null : state.nodes().get(run.node());
+    return self != null && self.up();
   }
 
   /** A prepared state may have been taken while the events were replayed. */

@@ -1,5 +1,6 @@
 package io.isochron.gateway.session;
 
+import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.machine.Branches;
 import io.isochron.catalog.machine.NameLocks;
@@ -138,6 +139,8 @@ public final class OwnDefinitions {
    */
   public Result runLast(Supplier<Result> statement) {
     Transaction transaction = session.transaction();
+    Catalog catalog = session.cluster().catalog();
+    long began = catalog.state().index();
     boolean repeatable =
         transaction.isBlank(session.settings())
             && session.settings().ifSet(Setting.LABEL) == null
@@ -147,7 +150,7 @@ public final class OwnDefinitions {
       return run(statement, true);
     } catch (IsochronException e) {
       repeatable &= !heldTables && session.temporary().name() == null;
-      if (!repeatable || e.state() != SqlState.ROLLED_BACK) {
+      if (!repeatable || e.state() != SqlState.ROLLED_BACK || catalog.lastMarkedDown() <= began) {
         throw e;
       }
     }
