@@ -8,7 +8,6 @@ import io.isochron.core.schema.DataType;
 import io.isochron.pgvalues.PgTypes;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -97,7 +96,9 @@ record ParsedStatement(
 
   private Portal portal(Prepared bound, Vector[] values, FormatCodes formats, Hold held) {
     List<ResultColumn> columns = bound.columns();
-    if (columns != null && !formats.fit(columns.size()) && !columns.equals(told.get())) {
+    if (columns != null
+        && !formats.fit(columns.size())
+        && !ResultColumn.describeAlike(columns, told.get())) {
       throw Prepared.columnsChanged();
     }
     if (columns != null) {
@@ -108,7 +109,7 @@ record ParsedStatement(
           if (unseen.getAndSet(false) && formats.fitAny()) {
             return bound.executeUndescribed(values);
           }
-          if (!Objects.equals(columns, told.get())) {
+          if (!ResultColumn.describeAlike(columns, told.get())) {
             throw Prepared.columnsChanged();
           }
           return bound.execute(values);

@@ -196,6 +196,7 @@ final class Dispatch {
                   control.declare(
                       declare,
                       inBlock,
+                      snapshot,
                       () -> queries.select(planning.plan(declare.query(), snapshot.forQuery()))));
       case Statement.Fetch fetch -> blocking(() -> control.fetch(fetch));
       case Statement.Close close -> blocking(() -> control.close(close));
@@ -211,6 +212,7 @@ final class Dispatch {
       case Statement.Reset reset -> done(control.reset(reset));
       case Statement.Show show -> done(control.show(show));
       case Statement.Discard discard -> blocking(() -> control.discard(discard, named));
+      case Statement.DiscardSequences _ -> blocking(control::discardSequences);
       case Statement.DiscardTemporary _ ->
           session.temporary().name() == null
               ? done(new Result.Completed("DISCARD TEMP"))

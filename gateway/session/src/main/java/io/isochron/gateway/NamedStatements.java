@@ -74,9 +74,15 @@ final class NamedStatements {
     return named;
   }
 
+  private List<DataType> presentTypes(Named named) {
+    return named.types.stream().anyMatch(EnumParameters::isOfEnum)
+        ? EnumParameters.asIn(session.definitions().known().state(), named.types)
+        : named.types;
+  }
+
   /** Evaluates the arguments. Blocks. */
   Parameters arguments(Statement.Execute execute) {
-    List<DataType> types = get(execute.name()).types;
+    List<DataType> types = presentTypes(get(execute.name()));
     if (types.size() != execute.arguments().size()) {
       throw SqlState.SYNTAX_ERROR.error(
           "wrong number of parameters for prepared statement \"%s\"; it takes %d"
@@ -98,8 +104,8 @@ final class NamedStatements {
 
   /** Blocks. */
   CompiledPlan plan(Named named, Tables tables) {
-    CompiledPlan plan = plan(named.statement, named.types, tables);
-    if (!plan.columns().equals(named.columns)) {
+    CompiledPlan plan = plan(named.statement, presentTypes(named), tables);
+    if (!ResultColumn.describeAlike(plan.columns(), named.columns)) {
       throw Prepared.columnsChanged();
     }
     return plan;

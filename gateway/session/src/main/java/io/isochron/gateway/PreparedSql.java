@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
 import io.isochron.gateway.change.Undo;
@@ -207,14 +208,16 @@ final class PreparedSql implements Prepared {
             && !Objects.equals(typedAt, session.settings().delta())
             && (declared.size() < parameterTypes.size()
                 || declared.stream().anyMatch(Objects::isNull));
-    if (plannable == null || deciding.isEmpty() && !deltaMoved) {
+    boolean lacksLabel = mayLackLabel(given);
+    if (plannable == null || deciding.isEmpty() && !deltaMoved && !lacksLabel) {
       return completedFuture(this);
     }
     Vector[] values = new Vector[parameterTypes.size()];
     Arrays.setAll(
         values, i -> deciding.contains(i) ? given.apply(i) : parameterTypes.get(i).newVector(0));
     Parameters parameters = new Parameters(parameterTypes, values);
-    if (!session.definitions().mayBePending()
+    if (!lacksLabel
+        && !session.definitions().mayBePending()
         && new Snapshot(session, parameters).seemsToFit(requireNonNull(plan))) {
       return completedFuture(this);
     }
@@ -231,11 +234,27 @@ final class PreparedSql implements Prepared {
                 declared,
                 plans.plan(
                     plannable,
-                    declared,
+                    lacksLabel && deciding.isEmpty() && !deltaMoved
+                        ? new ArrayList<>(EnumParameters.asIn(session.fresh(), parameterTypes))
+                        : declared,
                     zone,
                     snapshotFor(plannable, session, parameters),
                     session.memory(),
                     session.cancellation()::check)));
+  }
+
+  /** Whether a parameter is no value of its enum, as that was when the statement was prepared. */
+  private boolean mayLackLabel(IntFunction<Vector> given) {
+    try {
+      for (int i = 0; i < parameterTypes.size(); i++) {
+        if (EnumParameters.isOfEnum(parameterTypes.get(i))) {
+          var _ = given.apply(i);
+        }
+      }
+      return false;
+    } catch (IsochronException _) {
+      return true; // It is read again under the present labels, and refused then if it is bad.
+    }
   }
 
   @Override
@@ -290,12 +309,13 @@ final class PreparedSql implements Prepared {
     CompiledPlan next =
         plans.plan(
             plannable,
-            new ArrayList<>(parameterTypes),
+            new ArrayList<>(
+                EnumParameters.asIn(session.definitions().known().state(), parameterTypes)),
             session.settings().zone(),
             tables,
             session.memory(),
             session.cancellation()::check);
-    if (!next.columns().equals(last.columns())) {
+    if (!ResultColumn.describeAlike(next.columns(), last.columns())) {
       if (anyColumns) {
         return next; // For this run alone.
       }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
 import io.isochron.core.schema.DataType;
+import io.isochron.gateway.change.TemporarySweeper;
 import io.isochron.gateway.read.Cells;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.Snapshot;
@@ -60,7 +62,7 @@ record SessionControl(SessionState session) {
   }
 
   Result savepoint(Statement.Savepoint set) {
-    session.transaction().savepoints().set(set.name());
+    session.transaction().savepoints().set(set.name(), session.heldCursors());
     return new Result.Completed("SAVEPOINT");
   }
 
@@ -75,14 +77,17 @@ record SessionControl(SessionState session) {
     return new Result.WentBack(new Result.Completed("ROLLBACK"));
   }
 
-  Result declare(Statement.Declare declare, boolean inBlock, Supplier<Result.Rows> query) {
+  Result declare(
+      Statement.Declare declare, boolean inBlock, Snapshot snapshot, Supplier<Result.Rows> query) {
     if (!inBlock && !declare.held()) {
       throw SqlState.NO_ACTIVE_TRANSACTION.error(
           "DECLARE CURSOR can only be used in transaction blocks");
     }
     session.cursorsWith(declare.cursor()).requireFree(declare.cursor());
     if (declare.held()) {
-      session.heldCursors().declare(declare.cursor(), () -> SpooledRows.of(query.get(), session));
+      session
+          .heldCursors()
+          .declare(declare.cursor(), () -> SpooledRows.of(query.get(), session, snapshot));
     } else {
       session.transaction().cursors().declare(declare.cursor(), query);
     }
@@ -198,11 +203,17 @@ record SessionControl(SessionState session) {
             : List.of(Cells.row(settings.get(show.name()))));
   }
 
+  Result discardSequences() {
+    session.sequences().discard();
+    return new Result.Completed("DISCARD SEQUENCES");
+  }
+
+  /** DISCARD ALL commits at once, so that no later error brings anything back. */
   Result discard(Statement.Discard discard, NamedStatements named) {
     if (!discard.all()) {
       return new Result.Completed("DISCARD");
     }
-    if (session.transaction().isExplicit()) {
+    if (session.transaction().isExplicit() || session.transaction().holdsWrite()) {
       throw SqlState.ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block");
     }
     session.settingScopes().resetAll();
@@ -211,7 +222,8 @@ record SessionControl(SessionState session) {
     session.heldCursors().closeAll();
     named.clear();
     session.sequences().discard();
-    session.temporary().abandon();
+    TemporarySweeper.dropAll(session.cluster(), session.temporary());
+    Futures.join(session.endTransaction(true));
     return new Result.Ended(new Result.Deallocate(null, "DISCARD ALL"));
   }
 }

@@ -55,6 +55,7 @@ class AccessTest extends OnCluster {
       anyone DEALLOCATE ALL
       anyone DISCARD TEMP
       anyone DISCARD PLANS
+      anyone DISCARD SEQUENCES
       anyone UNLISTEN *
       anyone BEGIN; SAVEPOINT s; ROLLBACK TO s; RELEASE s; COMMIT
       anyone CREATE EXTENSION pgcrypto

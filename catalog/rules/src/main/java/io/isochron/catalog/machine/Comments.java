@@ -100,7 +100,8 @@ final class Comments {
 
   private static boolean exists(CatalogState state, Securable thing, Comment comment) {
     String name = state.findName(thing).orElse(null);
-    if (name == null) {
+    if (name == null
+        || thing.kind() == Securable.Kind.SCHEMA && state.access().findSchema(name).isEmpty()) {
       return false;
     }
     if (thing.kind() == Securable.Kind.TABLE) {

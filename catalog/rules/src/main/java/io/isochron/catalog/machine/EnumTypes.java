@@ -34,9 +34,17 @@ final class EnumTypes {
       return;
     }
     UserType type = draft.before.type(command.name());
-    if (!rights.controls(type.owner(), type.ownedSince())) {
+    if (!Permits.owns(draft, rights, type.owner(), type.ownedSince())) {
       rights.requireSuperuser("change another user's type");
     }
+  }
+
+  /** Whether a user owns the type of any of a table's columns. */
+  static boolean ownsAnyIn(Draft draft, Rights rights, Table table) {
+    return !draft.types.isEmpty()
+        && usedBy(table)
+            .flatMap(it -> Stream.ofNullable(draft.types.get(it.name())))
+            .anyMatch(it -> Permits.owns(draft, rights, it.owner(), it.ownedSince()));
   }
 
   static void change(Draft draft, Command.ChangeType command) {

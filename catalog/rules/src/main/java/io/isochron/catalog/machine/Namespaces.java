@@ -1,10 +1,14 @@
 package io.isochron.catalog.machine;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.Index;
 import io.isochron.catalog.state.Namespace;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
 import io.isochron.core.error.SqlState;
 import java.util.Optional;
@@ -31,10 +35,30 @@ final class Namespaces {
       throw SqlState.DUPLICATE_SCHEMA.error("schema \"%s\" already exists".formatted(name));
     } else if (!draft.access.schemas().containsKey(name)) {
       requireNew(draft.before, name);
+    } else if (draft.entryFormat >= 4) {
+      Ownership.forget(draft, requireNonNull(draft.access.schemas().get(name)).securable());
     }
     Namespace schema = new Namespace(nextId(draft), false);
     put(draft, name, schema);
     Ownership.put(draft, schema.securable(), Grants.ownedBy(owner));
+  }
+
+  /** A user must not get the USAGE that they lacked by creating a dropped schema again. */
+  static void requireOpensNoHistory(Draft draft, Rights rights, String name) {
+    Namespace old = draft.access.schemas().get(name);
+    if (draft.entryFormat >= 4
+        && old != null
+        && old.dropped()
+        && !rights.has(Right.USAGE, old.securable())
+        && draft.tables.values().stream()
+            .anyMatch(
+                it ->
+                    it.name().startsWith(name + ".")
+                        && rights.sees(it)
+                        && !rights.has(Right.OWNER, Securable.table(it.id())))) {
+      rights.requireSuperuser(
+          "create the schema %s again before its tables are purged".formatted(name));
+    }
   }
 
   /** A stored name of {@code public} must not come to mean something in the new schema. */
@@ -88,7 +112,10 @@ final class Namespaces {
     }
     put(draft, name, new Namespace(schema.id(), true));
     Profiles.forgetSchema(draft, name);
-    draft.access = draft.access.withGrants(Draft.persistent(draft.access.grants()).minus(schema));
+    // From version 4 on its rights stay, to guard the old deltas of its tables.
+    if (draft.entryFormat < 4) {
+      Ownership.forget(draft, schema);
+    }
   }
 
   private static void put(Draft draft, String name, Namespace schema) {

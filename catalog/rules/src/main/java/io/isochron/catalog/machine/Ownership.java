@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.User;
@@ -39,12 +40,14 @@ final class Ownership {
       Securable sequence = SequenceRules.named(draft, create.name()).securable();
       put(draft, sequence, Profiles.ofNew(draft, owner, sequence, create.name()));
     } else if (as.command() instanceof Command.CreateView create) {
-      // A view reads as its owner, so nobody but a superuser may write a query for another.
+      Securable view = Securable.view(requireNonNull(draft.views.get(create.view().name())).id());
+      Rights rights = draft.before.rights(as.user());
+      // A view reads as its owner, so only one who acts for them may write its query.
       if (draft.before.views().containsKey(create.view().name())
-          && draft.before.rights(as.user()).isSuperuser()) {
+          && (rights.isSuperuser()
+              || draft.entryFormat >= 4 && rights.actsFor(draft.access.on(view).owner()))) {
         return;
       }
-      Securable view = Securable.view(requireNonNull(draft.views.get(create.view().name())).id());
       put(
           draft,
           view,

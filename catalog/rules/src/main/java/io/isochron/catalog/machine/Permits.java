@@ -2,9 +2,11 @@ package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConstraintChange;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
@@ -23,10 +25,14 @@ final class Permits {
 
   static void require(Draft draft, Command.As as) {
     requireSameUser(draft, as.user(), as.knownAt());
+    if (draft.entryFormat >= 4 && dropsOnlyTemporary(draft, as.command())) {
+      return;
+    }
     Rights rights = draft.before.rights(as.user());
     switch (as.command()) {
       case Command.CreateSchema it -> {
         rights.require(Right.CREATE, Securable.SCHEMA);
+        Namespaces.requireOpensNoHistory(draft, rights, it.name());
         if (!it.owner().equals(as.user())) {
           rights.requireSuperuser("create a schema for another user");
         }
@@ -48,12 +54,9 @@ final class Permits {
       case Command.ChangeType it -> EnumTypes.requirePermitted(draft, rights, it);
       case Command.RebuildTable it -> rights.require(Right.OWNER, draft.table(it.table()));
       case Command.CreateSequence it -> rights.requireCreatable(it.name());
-      case Command.AlterSequence it -> rights.require(Right.OWNER, it.known().securable());
+      case Command.AlterSequence it -> requireOwner(draft, rights, it.known());
       case Command.DropSequences it ->
-          it.names()
-              .forEach(
-                  name ->
-                      rights.require(Right.OWNER, SequenceRules.named(draft, name).securable()));
+          it.names().forEach(name -> requireOwner(draft, rights, SequenceRules.named(draft, name)));
       case Command.SetEngines set -> rights.require(Right.OWNER, draft.table(set.table()));
       case Command.SetPolicies set -> rights.require(Right.OWNER, draft.table(set.table()));
       case Command.RaiseFloor raise -> rights.require(Right.OWNER, draft.table(raise.table()));
@@ -65,7 +68,7 @@ final class Permits {
       }
       case Command.DropTag drop -> {
         Tag tag = draft.before.tag(drop.name());
-        if (!rights.controls(tag.user(), tag.createdAt())) {
+        if (!owns(draft, rights, tag.user(), tag.createdAt())) {
           rights.requireSuperuser("drop another user's tag");
         }
       }
@@ -105,6 +108,36 @@ final class Permits {
     }
   }
 
+  /** Only their own session can name temporary things, and it may discard them under any role. */
+  private static boolean dropsOnlyTemporary(Draft draft, Command.Definition command) {
+    return switch (command) {
+      case Command.DropTable it -> Namespace.isTemporary(draft.table(it.table()).name());
+      case Command.DropViews it -> it.names().stream().allMatch(Namespace::isTemporary);
+      case Command.DropSequences it -> it.names().stream().allMatch(Namespace::isTemporary);
+      default -> false;
+    };
+  }
+
+  /** A column's sequence is a part of its table. */
+  private static void requireOwner(Draft draft, Rights rights, Sequence sequence) {
+    Sequence.Owner column = sequence.ownedBy();
+    if (draft.entryFormat < 4
+        || column == null
+        || !rights.has(Right.OWNER, Securable.table(column.table()))) {
+      rights.require(Right.OWNER, sequence.securable());
+    }
+  }
+
+  /** Whether a user is, or is a member of, the very role that has owned a thing since a time. */
+  static boolean owns(Draft draft, Rights rights, String owner, Instant since) {
+    User role = draft.access.users().get(owner);
+    return rights.controls(owner, since)
+        || draft.entryFormat >= 4
+            && role != null
+            && since.isAfter(role.createdAt())
+            && rights.actsFor(owner);
+  }
+
   /** Refuses if the name has passed to another user since a state of this stamp. */
   static void requireSameUser(Draft draft, String name, @Nullable Instant knownAt) {
     User user = draft.access.users().get(name);
@@ -122,7 +155,7 @@ final class Permits {
     if (view.allTables().noneMatch(id -> rights.has(Right.OWNER, Securable.table(id)))
         && view.tags().keySet().stream()
             .map(draft.before::tag)
-            .noneMatch(tag -> rights.controls(tag.user(), tag.createdAt()))) {
+            .noneMatch(tag -> owns(draft, rights, tag.user(), tag.createdAt()))) {
       rights.require(Right.OWNER, Securable.view(view.id()));
     }
   }

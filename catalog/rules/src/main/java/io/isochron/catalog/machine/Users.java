@@ -3,6 +3,7 @@ package io.isochron.catalog.machine;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.NamedConsumer;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Profile;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Tag;
@@ -74,7 +75,7 @@ final class Users {
       Securable thing = entry.getKey();
       Grants grants = entry.getValue();
       boolean owns = grants.owner().equals(name);
-      if (owns && !isDroppedTable(draft, thing)) {
+      if (owns && !isDropped(draft, thing)) {
         throw stillOwns(
             name,
             thing.kind() == Securable.Kind.SCHEMA ? "schema" : "relation",
@@ -92,8 +93,12 @@ final class Users {
     draft.access = draft.access.withUsers(Draft.persistent(draft.access.users()).minus(name));
   }
 
-  private static boolean isDroppedTable(Draft draft, Securable thing) {
-    return thing.kind() == Securable.Kind.TABLE && draft.table(thing.id()).droppedAt() != 0;
+  private static boolean isDropped(Draft draft, Securable thing) {
+    return switch (thing.kind()) {
+      case TABLE -> draft.table(thing.id()).droppedAt() != 0;
+      case SCHEMA -> draft.access.schemas().containsValue(new Namespace(thing.id(), true));
+      case VIEW, SEQUENCE -> false;
+    };
   }
 
   private static RuntimeException stillOwns(String user, String kind, String name, String cure) {

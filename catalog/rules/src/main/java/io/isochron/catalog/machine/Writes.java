@@ -219,7 +219,7 @@ final class Writes {
             .filter(id -> draft.tables.containsKey(id) || !write.newTables().contains(id))
             .toList();
     tables.stream()
-        .filter(id -> !refersToAny(draft.table(id), write.tables()))
+        .filter(id -> !needsNoRight(draft, rights, draft.table(id), write))
         .forEach(rights::requireAnyChange);
     String label = write.label();
     if (claim.label() != null && !claim.label().equals(label)) {
@@ -240,6 +240,15 @@ final class Writes {
       }
     }
     draft.put(write.withClaim(List.copyOf(held), label, write.shared() || claim.shared()));
+  }
+
+  /**
+   * A session empties and discards its temporary tables, and a type's owner changes its columns.
+   */
+  private static boolean needsNoRight(Draft draft, Rights rights, Table table, OpenWrite write) {
+    return refersToAny(table, write.tables())
+        || draft.entryFormat >= 4
+            && (Namespace.isTemporary(table.name()) || EnumTypes.ownsAnyIn(draft, rights, table));
   }
 
   /** A write needs no right to take a table whose foreign key its changes to another may affect. */
@@ -438,7 +447,7 @@ final class Writes {
               .allMatch(
                   id ->
                       (!rights.changes(id).isEmpty()
-                              || refersToAny(draft.table(id), write.tables()))
+                              || needsNoRight(draft, rights, draft.table(id), write))
                           && rights.changes(id).containsAll(before.changes(id)))) {
         end(draft, write);
       }

@@ -82,6 +82,16 @@ public record Access(
     return schemas.containsKey(schema) && findSchema(schema).isEmpty();
   }
 
+  /** As {@link #findSchema}, or a dropped one that keeps its rights, as from version 4 on. */
+  public Optional<Securable> findSchemaWithRights(String name) {
+    return findSchema(name)
+        .or(
+            () ->
+                Optional.ofNullable(schemas.get(name))
+                    .map(Namespace::securable)
+                    .filter(grants::containsKey));
+  }
+
   /** The schema of this name, or an error. */
   public Securable schema(String name) {
     return findSchema(name)

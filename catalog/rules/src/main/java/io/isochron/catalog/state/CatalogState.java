@@ -290,7 +290,9 @@ public record CatalogState(
   public Optional<String> findName(Securable thing) {
     return switch (thing.kind()) {
       case SCHEMA ->
-          access.schemaNames().filter(name -> access.schema(name).equals(thing)).findAny();
+          Stream.concat(Stream.of(Namespace.PUBLIC), access.schemas().keySet().stream())
+              .filter(name -> access.findSchemaWithRights(name).equals(Optional.of(thing)))
+              .findAny();
       case TABLE -> Optional.ofNullable(tables.get(thing.id())).map(Table::name);
       case SEQUENCE -> sequences.find(thing.id()).map(Sequence::name);
       case VIEW ->

@@ -106,8 +106,16 @@ public final class Changes {
     return NamedTables.take(
         session,
         first,
-        state -> latestIds(session, state, names),
+        state -> lockableIds(session, state, names),
         ids -> session.transaction().lock(ids, settings));
+  }
+
+  /** The catalog lets a write take some tables without a right, but no statement may name those. */
+  private static List<Integer> lockableIds(
+      SessionState session, CatalogState state, List<TableName> names) {
+    List<Integer> ids = latestIds(session, state, names);
+    ids.forEach(session.rights(state)::requireAnyChange);
+    return ids;
   }
 
   static List<Integer> latestIds(SessionState session, CatalogState state, List<TableName> names) {
@@ -333,7 +341,7 @@ public final class Changes {
             .filter(it -> it.getKey().isLatest() && it.getValue() instanceof Tables.Stored)
             .map(it -> SearchPath.qualified(snapshot.state(), it.getValue().name()))
             .toList();
-    return latestIds(session, snapshot.state(), names);
+    return lockableIds(session, snapshot.state(), names);
   }
 
   private static Settings waiting(SessionState session, boolean nowait) {

@@ -19,11 +19,14 @@ import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statement.Granted;
 import io.isochron.sql.statement.Statement.Privilege;
 import io.isochron.sql.statement.TableName;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** GRANT, REVOKE and OWNER TO, which take no delta. They block. */
@@ -32,13 +35,23 @@ public final class Granting {
 
   public static Result grant(SessionState session, Statement.Grant statement) {
     String tag = statement.revoke() ? "REVOKE" : "GRANT";
-    List<Right> rights = rights(statement);
+
     CatalogState state = session.fresh();
     List<Securable> things = things(statement, state, session).distinct().toList();
     List<String> users = statement.users().stream().map(session::userNamed).distinct().toList();
-    Definitions.submit(
-        session,
-        new Command.Grant(statement.revoke(), rights, things, users, names(state, things)));
+    Map<List<Right>, List<Securable>> byRights =
+        things.isEmpty()
+            ? Map.of(rights(statement), things)
+            : things.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        it -> rights(statement, it), LinkedHashMap::new, Collectors.toList()));
+    List<Command.Grant> commands = new ArrayList<>();
+    byRights.forEach(
+        (rights, some) ->
+            commands.add(
+                new Command.Grant(statement.revoke(), rights, some, users, names(state, some))));
+    session.definitions().submit(commands);
     return new Result.Completed(tag);
   }
 
@@ -69,9 +82,22 @@ public final class Granting {
     return statement.privileges().stream().flatMap(it -> rights(it, statement)).distinct().toList();
   }
 
+  /** A sequence may be named as a table is. */
+  private static List<Right> rights(Statement.Grant statement, Securable thing) {
+    return statement.privileges().stream()
+        .flatMap(
+            it ->
+                thing.kind() == Securable.Kind.SEQUENCE
+                        && (it == Privilege.ALL || it == Privilege.USAGE)
+                    ? ofSequence(it, statement.revoke())
+                    : rights(it, statement))
+        .distinct()
+        .toList();
+  }
+
   private static Stream<Right> rights(Privilege privilege, Statement.Grant statement) {
     if (statement.on() instanceof Granted.Sequences) {
-      return ofSequence(privilege);
+      return ofSequence(privilege, statement.revoke());
     }
     boolean onSchema = statement.on() instanceof Granted.Schema;
     boolean forSchema = privilege == Privilege.CREATE || privilege == Privilege.USAGE;
@@ -105,10 +131,13 @@ public final class Granting {
     };
   }
 
-  private static Stream<Right> ofSequence(Privilege privilege) {
+  private static Stream<Right> ofSequence(Privilege privilege, boolean revoke) {
     return switch (privilege) {
       case USAGE, SELECT, UPDATE, OWNER -> Stream.of(Right.valueOf(privilege.name()));
-      case ALL -> Stream.of(Right.USAGE, Right.SELECT, Right.UPDATE);
+      case ALL ->
+          revoke
+              ? Stream.of(Right.USAGE, Right.SELECT, Right.WRITE, Right.OWNER)
+              : Stream.of(Right.USAGE, Right.SELECT, Right.UPDATE);
       default ->
           throw SqlState.INVALID_GRANT.error(
               "invalid privilege type %s for sequence".formatted(privilege));
@@ -120,7 +149,14 @@ public final class Granting {
       Statement.Grant statement, CatalogState state, SessionState session) {
     Rights rights = session.rights(state);
     return switch (statement.on()) {
-      case Granted.Schema(List<String> names) -> names.stream().map(state.access()::schema);
+      case Granted.Schema(List<String> names) ->
+          names.stream()
+              .map(
+                  it ->
+                      state
+                          .access()
+                          .findSchemaWithRights(it)
+                          .orElseGet(() -> state.access().schema(it)));
       case Granted.Sequences(List<TableName> names, List<String> schemas) -> {
         schemas.forEach(state.access()::schema);
         yield Stream.concat(
@@ -149,13 +185,24 @@ public final class Granting {
       case Granted.Named(List<TableName> names) ->
           names.stream()
               .map(name -> session.searchPath().find(state, name))
-              .flatMap(
-                  name ->
-                      Stream.concat(
-                          Stream.of(find(state, name).orElseThrow(() -> ReadRules.undefined(name))),
-                          tablesEverNamed(state, name)
-                              .filter(it -> statement.revoke() && rights.has(Right.OWNER, it))));
+              .flatMap(name -> named(state, name, statement.revoke(), rights).stream());
     };
+  }
+
+  private static List<Securable> named(
+      CatalogState state, String name, boolean revoke, Rights rights) {
+    Stream<Table> dropped = revoke ? ReadRules.droppedOnceNamed(state, name) : Stream.empty();
+    List<Securable> things =
+        Stream.concat(
+                find(state, name).stream(),
+                dropped
+                    .map(it -> Securable.table(it.id()))
+                    .filter(it -> rights.has(Right.OWNER, it)))
+            .toList();
+    if (things.isEmpty()) {
+      throw ReadRules.undefined(name);
+    }
+    return things;
   }
 
   /**
@@ -170,10 +217,8 @@ public final class Granting {
     View view = state.views().get(name);
     return view != null
         ? Optional.of(Securable.view(view.id()))
-        : tablesEverNamed(state, name).reduce((_, later) -> later);
-  }
-
-  private static Stream<Securable> tablesEverNamed(CatalogState state, String name) {
-    return ReadRules.everNamed(state, name).map(Table::id).map(Securable::table);
+        : ReadRules.everNamed(state, name)
+            .reduce((_, later) -> later)
+            .map(it -> Securable.table(it.id()));
   }
 }

@@ -60,6 +60,19 @@ public final class TemporarySweeper {
     List<Command.Definition> drops =
         new ArrayList<>(SchemaDefinitions.dropsOf(state, isLeft, User.ADMIN));
     drops.addAll(purgesOf(state, isOurs));
+    run(cluster, drops, state);
+  }
+
+  /** Drops a session's temporary things now, and leaves any that it cannot to a sweep. Blocks. */
+  public static void dropAll(Cluster cluster, TemporarySchema schema) {
+    if (schema.name() != null) {
+      CatalogState state = cluster.catalog().state();
+      run(cluster, SchemaDefinitions.dropsOf(state, schema::holds, User.ADMIN), state);
+      schema.abandon();
+    }
+  }
+
+  private static void run(Cluster cluster, List<Command.Definition> drops, CatalogState state) {
     for (Command.Definition drop : drops) {
       try {
         cluster.writes().run(new Command.As(User.ADMIN, drop, state.stampedAt()), WAIT);

@@ -71,7 +71,9 @@ public final class TemporaryTables {
       session.definitions().run(() -> Definitions.drop(session, drop), false);
     }
     if (hasRows) {
-      Truncation.run(session, new Statement.Truncate(emptied, false, false));
+      var _ =
+          session.tidyTemporary(
+              () -> Truncation.run(session, new Statement.Truncate(emptied, false, false)));
     }
   }
 
@@ -83,7 +85,9 @@ public final class TemporaryTables {
     CatalogView view = session.catalogView();
     session
         .definitions()
-        .submit(SchemaDefinitions.emptying(session, view, session.temporary()::holds));
+        .submit(
+            session.tidyTemporary(
+                () -> SchemaDefinitions.emptying(session, view, session.temporary()::holds)));
     return new Result.Completed("DISCARD TEMP");
   }
 

@@ -28,8 +28,11 @@ public final class ConsumerCommands {
     if (inBlock) {
       throw SqlState.ACTIVE_TRANSACTION.error(tag + " cannot run inside a transaction block");
     }
+    // This refuses a user who has lost the role. The catalog checks only the role's rights.
+    CatalogState state = session.fresh();
     Command command =
-        new Command.ChangeConsumer(statement.name(), session.user(), change(session, statement));
+        new Command.ChangeConsumer(
+            statement.name(), session.user(), change(session, state, statement));
     try {
       session.cluster().writes().run(command, session.settings().maxWait());
     } catch (IsochronException e) {
@@ -40,18 +43,17 @@ public final class ConsumerCommands {
     return new Result.Completed(tag);
   }
 
-  private static ConsumerChange change(SessionState session, ConsumerStatement statement) {
+  private static ConsumerChange change(
+      SessionState session, CatalogState state, ConsumerStatement statement) {
     return switch (statement) {
-      case ConsumerStatement.Create create -> {
-        CatalogState state = session.fresh();
-        yield new ConsumerChange.Create(
-            create.tables().stream()
-                .map(name -> ReadRules.latest(state, session.searchPath(), name))
-                .map(table -> LogicalTable.of(state, table).id().first())
-                .toList(),
-            create.after(),
-            create.maxLag() == null ? NamedConsumer.USUAL_MAX_LAG : Age.parse(create.maxLag()));
-      }
+      case ConsumerStatement.Create create ->
+          new ConsumerChange.Create(
+              create.tables().stream()
+                  .map(name -> ReadRules.latest(state, session.searchPath(), name))
+                  .map(table -> LogicalTable.of(state, table).id().first())
+                  .toList(),
+              create.after(),
+              create.maxLag() == null ? NamedConsumer.USUAL_MAX_LAG : Age.parse(create.maxLag()));
       case ConsumerStatement.Advance it -> new ConsumerChange.Advance(it.delta());
       case ConsumerStatement.SetMaxLag it -> new ConsumerChange.SetMaxLag(Age.parse(it.maxLag()));
       case ConsumerStatement.Drop _ -> new ConsumerChange.Drop();

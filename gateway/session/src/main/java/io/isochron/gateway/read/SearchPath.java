@@ -6,7 +6,7 @@ import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
-import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.session.TemporarySchema;
@@ -107,12 +107,27 @@ public record SearchPath(
     } else if (BuiltIns.find(name) != null) {
       throw ReadRules.isView(name);
     }
-    state
-        .access()
-        .findSchema(schema)
-        .filter(it -> !it.equals(Securable.SCHEMA))
-        .ifPresent(it -> state.rights(user).require(Right.USAGE, it));
+    if (state.access().schemas().containsKey(schema)) {
+      requireUsage(state, schema, name.name());
+    }
     return inSchema(state, schema, name.name());
+  }
+
+  /** Nothing says who had USAGE of a schema that was dropped before version 4. */
+  private void requireUsage(CatalogState state, String schema, String name) {
+    Rights rights = state.rights(user);
+    Access access = state.access();
+    if (access.findSchema(schema).isPresent()) {
+      rights.require(Right.USAGE, access.schema(schema));
+      return;
+    }
+    for (Table table :
+        ReadRules.droppedOnceNamed(state, Namespace.storedName(schema, name)).toList()) {
+      access
+          .findSchemaWithRights(schema)
+          .ifPresentOrElse(
+              it -> rights.require(Right.USAGE, it), () -> rights.require(Right.OWNER, table));
+    }
   }
 
   /**

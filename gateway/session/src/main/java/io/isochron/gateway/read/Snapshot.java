@@ -23,6 +23,7 @@ import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.Cluster;
+import io.isochron.gateway.session.Identity;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.sql.Tables;
@@ -65,6 +66,10 @@ public final class Snapshot implements Tables {
   private volatile @Nullable Access checked;
   private final SessionState session;
   private final Settings settings;
+
+  /** A cursor may outlive the role under which it was declared. */
+  private final Identity identity;
+
   private final @Nullable Parameters parameters;
   private @Nullable Long delta;
   private @Nullable CatalogView catalog;
@@ -83,6 +88,7 @@ public final class Snapshot implements Tables {
     this.session = session;
     this.parameters = parameters;
     settings = session.settings();
+    identity = session.identity();
     delta = session.fixedDelta();
   }
 
@@ -531,14 +537,34 @@ public final class Snapshot implements Tables {
   /**
    * Refuses if, by what this gateway has heard so far, a right that was used has since been lost.
    */
-  @SuppressWarnings("ReferenceEquality") // States share the one object until a right changes.
   public void requireRightsKept() {
+    requireRightsKept(false);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // States share the one object until a right changes.
+  private void requireRightsKept(boolean unlessGone) {
     CatalogState now = session.cluster().catalog().state();
     if (!reads.isEmpty() && now.access() != checked && now.index() > state().index()) {
       var _ = session.rights(now);
-      reads.forEach((read, name) -> requireKept(now, read, name));
+      var _ = identity.rights(now);
+      reads.forEach(
+          (read, name) -> {
+            if (!unlessGone || !isGone(now, read, name)) {
+              requireKept(now, read, name);
+            }
+          });
       checked = now.access();
     }
+  }
+
+  /** The same for rows that have been saved, which outlive the things that they came from. */
+  public void requireNoRightRevoked() {
+    requireRightsKept(true);
+  }
+
+  private static boolean isGone(CatalogState now, Read read, Optional<String> name) {
+    Optional<String> present = now.findName(read.thing);
+    return present.isEmpty() || read.thing.kind() == Securable.Kind.VIEW && !present.equals(name);
   }
 
   private static void requireKept(CatalogState now, Read read, Optional<String> name) {
@@ -546,7 +572,7 @@ public final class Snapshot implements Tables {
     if (read.thing.kind() == Securable.Kind.VIEW
         && name.isPresent()
         && !rights.isSuperuser()
-        && !name.equals(now.findName(read.thing))) {
+        && isGone(now, read, name)) {
       throw SqlState.NOT_PERMITTED.error(
           "permission denied; \"%s\" has been dropped, and its rights with it"
               .formatted(name.get()));

@@ -20,6 +20,7 @@ public final class Savepoints {
       boolean readOnly,
       Runnable restoreSettings,
       long cursors,
+      Runnable closeLaterHeldCursors,
       Transaction.Mark work) {}
 
   private final Transaction transaction;
@@ -35,8 +36,9 @@ public final class Savepoints {
   }
 
   /** Blocks if the transaction's write is shared. */
-  public void set(String name) {
+  public void set(String name, Cursors heldCursors) {
     requireBlock();
+    long held = heldCursors.declared();
     try {
       memory.set((long) BYTES * (oldestFirst.size() + 1));
       oldestFirst.add(
@@ -46,6 +48,7 @@ public final class Savepoints {
               settings.current().isReadOnly(),
               settings.savepoint(),
               transaction.cursors().declared(),
+              () -> heldCursors.closeSince(held),
               transaction.mark()));
     } catch (IsochronException e) {
       forgetAll();
@@ -81,6 +84,7 @@ public final class Savepoints {
   void undoToLatest() {
     Savepoint latest = oldestFirst.getLast();
     transaction.cursors().closeSince(latest.cursors);
+    latest.closeLaterHeldCursors.run();
     transaction.rewind(latest.work);
     latest.restoreSettings.run();
   }

@@ -145,7 +145,7 @@ public final class SessionSequences {
   }
 
   private CatalogState atHand() {
-    return session.definitions().over(session.cluster().catalog().state()).state();
+    return session.freshForStatement();
   }
 
   private long write() {

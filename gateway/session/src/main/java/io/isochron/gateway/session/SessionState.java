@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's state. One thread at a time, as the protocol's session guarantees. */
@@ -51,6 +52,9 @@ public final class SessionState {
   private @Nullable Long lastReadDelta;
   private @Nullable Long lastCommitDelta;
 
+  /** That of a state which the running statement has found to be the latest, if it has one. */
+  private volatile long provenIndex = Long.MAX_VALUE;
+
   private final OwnDefinitions definitions;
   private final SessionSequences sequences = new SessionSequences(this);
 
@@ -59,6 +63,7 @@ public final class SessionState {
 
   private final Repeats repeats = new Repeats(this);
   private final TemporarySchema temporary;
+  private volatile boolean tidying;
 
   public SessionState(
       Cluster cluster,
@@ -173,7 +178,18 @@ public final class SessionState {
 
   /** What the user may do in a state, which must be fresh if a revoke is to count at once. */
   public Rights rights(CatalogState state) {
-    return identity().rights(state);
+    Rights own = identity().rights(state);
+    return tidying ? state.rights(User.ADMIN) : own;
+  }
+
+  /** Empties or discards the session's temporary things, which needs no right under any role. */
+  public <T> T tidyTemporary(Supplier<T> work) {
+    tidying = true;
+    try {
+      return work.get();
+    } finally {
+      tidying = false;
+    }
   }
 
   public Account memory() {
@@ -219,6 +235,7 @@ public final class SessionState {
   }
 
   public Cancellation startStatement() {
+    provenIndex = Long.MAX_VALUE;
     if (settings().isInHotStandby()) {
       showRole(cluster.catalog().state());
     }
@@ -247,10 +264,17 @@ public final class SessionState {
     return definitions.latest();
   }
 
+  /** A state with all that was acknowledged before the statement began, which waits only once. */
+  public CatalogState freshForStatement() {
+    CatalogState known = cluster.catalog().state();
+    return known.index() >= provenIndex ? definitions.over(known).state() : fresh();
+  }
+
   CatalogState freshFromCatalog() {
     CatalogState state = cancellation().await(cluster.fresh(settings()));
     var _ = rights(state);
     advisoryLocks.requireHeld(state);
+    provenIndex = state.index();
     return state;
   }
 

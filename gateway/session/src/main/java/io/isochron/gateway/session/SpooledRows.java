@@ -3,6 +3,7 @@ package io.isochron.gateway.session;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.executor.exchange.SavedRows;
 import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.read.Snapshot;
 import io.isochron.pgwire.Result;
 import io.isochron.pgwire.RowSource;
 import java.util.ArrayDeque;
@@ -17,18 +18,20 @@ public final class SpooledRows implements RowSource {
 
   private final Cluster cluster;
   private final Hold memory;
+  private final Snapshot snapshot;
   private final Queue<Rows> first = new ArrayDeque<>();
   private long bytes;
   private @Nullable SavedRows rest;
 
-  private SpooledRows(SessionState session) {
+  private SpooledRows(SessionState session, Snapshot snapshot) {
+    this.snapshot = snapshot;
     cluster = session.cluster();
     memory = session.memory().hold("a held cursor");
   }
 
   /** Reads a result to its end, and closes it. Blocks. */
-  public static Result.Rows of(Result.Rows result, SessionState session) {
-    SpooledRows spool = new SpooledRows(session);
+  public static Result.Rows of(Result.Rows result, SessionState session, Snapshot snapshot) {
+    SpooledRows spool = new SpooledRows(session, snapshot);
     try (RowSource source = result.source()) {
       for (Block block = source.next(); block != null; block = source.next()) {
         spool.add(new Rows(block.rows(), block.columns()));
@@ -55,6 +58,7 @@ public final class SpooledRows implements RowSource {
 
   @Override
   public @Nullable Block next() {
+    snapshot.requireNoRightRevoked();
     Rows rows = first.isEmpty() && rest != null ? rest.take() : first.poll();
     return rows == null ? null : new Block(rows.count(), rows.columns());
   }

@@ -59,8 +59,11 @@ final class SessionStatements {
       if (tokens.acceptAny("temp", "temporary")) {
         return new Statement.DiscardTemporary();
       }
+      if (tokens.accept("sequences")) {
+        return new Statement.DiscardSequences();
+      }
       boolean all = tokens.accept("all");
-      if (!all && !tokens.acceptAny("plans", "sequences")) {
+      if (!all && !tokens.accept("plans")) {
         throw tokens.syntaxError();
       }
       return new Statement.Discard(all);

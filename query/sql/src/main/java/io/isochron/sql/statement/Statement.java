@@ -334,10 +334,12 @@ public sealed interface Statement {
   /** DEALLOCATE, of all prepared statements if the name is null. */
   record Deallocate(@Nullable String name) implements Statement {}
 
-  /** DISCARD. Unless it is of ALL, there is nothing to discard. */
+  /** DISCARD ALL; or DISCARD PLANS, which has nothing to discard. */
   record Discard(boolean all) implements Statement {}
 
   record DiscardTemporary() implements Statement {}
+
+  record DiscardSequences() implements Statement {}
 
   /** UNLISTEN, which pools send to reset a connection. Nothing can be listened to. */
   record Unlisten() implements Statement {}
