@@ -68,7 +68,9 @@ class RebuiltChildTest extends GatewayTest {
   @ValueSource(strings = {"", "ON DELETE RESTRICT"})
   void aRunningStatementFindsTheRebuiltChild(String action) throws Exception {
     createChild(action);
-    Sql.refused(SqlState.FOREIGN_KEY_VIOLATION, deleteDuringRebuild()::endCopy);
+    Sql.refused(
+        action.isEmpty() ? SqlState.FOREIGN_KEY_VIOLATION : SqlState.RESTRICT_VIOLATION,
+        deleteDuringRebuild()::endCopy);
     assertThat(two.rows()).isEqualTo("1,a,10;2,b,20");
   }
 

@@ -1,5 +1,7 @@
 package io.isochron.core.error;
 
+import io.isochron.core.bytes.Since;
+
 /** Why a request failed, as the five-character code that PostgreSQL clients know. */
 public enum SqlState {
   WARNING("01000"),
@@ -36,6 +38,8 @@ public enum SqlState {
   INVALID_BINARY("22P03"),
   BAD_COPY_FORMAT("22P04"),
   UNTRANSLATABLE("22P05"),
+  @Since(4)
+  RESTRICT_VIOLATION("23001"),
   NOT_NULL_VIOLATION("23502"),
   FOREIGN_KEY_VIOLATION("23503"),
   UNIQUE_VIOLATION("23505"),

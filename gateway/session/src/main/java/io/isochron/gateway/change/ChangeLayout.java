@@ -138,7 +138,7 @@ public final class ChangeLayout implements WholeRows {
                     && VolatileFunction.isCalledBy(defaultExpression(it)));
   }
 
-  private boolean isComputed(int column) {
+  boolean isComputed(int column) {
     return schema.defaults().containsKey(column);
   }
 

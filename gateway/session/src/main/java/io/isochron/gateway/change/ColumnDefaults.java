@@ -6,6 +6,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -13,8 +14,11 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.StoredExpression;
+import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
+import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.Types;
 import io.isochron.gateway.constraint.Expressions;
 import io.isochron.gateway.constraint.LatestRows;
 import io.isochron.gateway.constraint.Violations;
@@ -38,7 +42,7 @@ final class ColumnDefaults {
 
   /**
    * Checks a default that needs no sequence of its own. One that always has the same value becomes
-   * a constant, in a form that means the same in every time zone.
+   * a constant, in a form that means the same in every time zone, unless that would lose digits.
    */
   static ConstraintChange.SetDefault define(
       SessionState session, CatalogState state, Column column, DefaultDefinition given) {
@@ -53,15 +57,18 @@ final class ColumnDefaults {
             name -> VolatileCalls.sequenceNamed(session, state, name).id(),
             session.searchPath().types(state));
     Expr value = StoredExpressions.value(stored, column);
-    if (ExprTrees.walk(value).anyMatch(Expr.SessionCall.class::isInstance)) {
-      return new ConstraintChange.SetDefault(
-          column.name(), null, new ComputedDefault(stored, ComputedDefault.Identity.NONE));
+    if (isConstant(value)) {
+      var _ = Expressions.compute(session, value, 1); // It must fit the column.
     }
     DataType kept = unrounded(column.type());
     Expr exact =
         kept.equals(column.type())
             ? value
             : StoredExpressions.value(stored, new Column(0, column.name(), kept, false, null));
+    if (!isConstant(value) || rounds(session, exact)) {
+      return new ConstraintChange.SetDefault(
+          column.name(), null, new ComputedDefault(stored, ComputedDefault.Identity.NONE));
+    }
     String constant = Violations.text(kept, Expressions.compute(session, exact, 1), ZoneOffset.UTC);
     return new ConstraintChange.SetDefault(column.name(), constant, null);
   }
@@ -77,11 +84,34 @@ final class ColumnDefaults {
   }
 
   /**
-   * The type in which a column's constant default is kept. Its seconds are rounded at each use, as
+   * The type in which a column's constant default is kept. Its decimals are rounded at each use, as
    * in PostgreSQL, so that they come back if the column gets more digits.
    */
   static DataType unrounded(DataType type) {
-    return type.hasSeconds() ? type.unlimited() : type;
+    return type.hasSeconds() || type.scalar().kind() == DataType.Kind.DECIMAL
+        ? type.unlimited()
+        : type;
+  }
+
+  /** Whether a default always has the same value. */
+  static boolean isConstant(Expr value) {
+    return ExprTrees.walk(value).noneMatch(Expr.SessionCall.class::isInstance);
+  }
+
+  /** Whether a constant is a number that its assignment changes, as 0.1 for a REAL. */
+  static boolean rounds(SessionState session, Expr assigned) {
+    if (!(assigned instanceof Expr.Cast(Expr written, DataType type, boolean explicit))
+        || explicit
+        || !isNumber(written.type())
+        || !isNumber(type)) {
+      return false;
+    }
+    Expr differs = Exprs.compare(Comparison.DISTINCT, written, assigned);
+    return ((LongVector) Expressions.compute(session, differs, 1)).get(0) != 0;
+  }
+
+  private static boolean isNumber(DataType type) {
+    return Types.convertsImplicitly(type.scalar().kind(), DataType.Kind.DOUBLE);
   }
 
   /**

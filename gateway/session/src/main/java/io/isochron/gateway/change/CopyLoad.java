@@ -23,6 +23,8 @@ import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.plan.Expr;
+import io.isochron.gateway.constraint.Expressions;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
 import io.isochron.pgvalues.CopyOptions;
@@ -34,7 +36,6 @@ import io.isochron.pgwire.CopyInput;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.Statement;
 import java.time.Duration;
-import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -132,21 +133,21 @@ public final class CopyLoad {
             "a COPY with sys_op must name every column of the key");
       }
     }
-    if (statement.options().containsKey("default")
-        && columns.stream().anyMatch(it -> table.schema().defaults().containsKey(it.id()))) {
-      throw SqlState.NOT_SUPPORTED.error(
-          "COPY's option DEFAULT is not supported for a column whose default is computed; leave the column out");
-    }
     List<DataType> types = new ArrayList<>(columns.stream().map(Column::type).toList());
     if (opColumn >= 0) {
       types.add(opColumn, DataType.INTEGER);
     }
     Map<String, Vector> defaults = new HashMap<>();
     for (Column column : columns) {
-      if (column.defaultValue() != null) {
-        defaults.put(
-            column.name(),
-            ChangeLayout.defaultOf(column.type(), column.defaultValue(), ZoneOffset.UTC));
+      if (statement.options().containsKey("default")
+          && (column.defaultValue() != null
+              || table.schema().defaults().containsKey(column.id()))) {
+        Expr value = layout.defaultExpression(column);
+        if (!ColumnDefaults.isConstant(value)) {
+          throw SqlState.NOT_SUPPORTED.error(
+              "COPY's option DEFAULT is not supported for a column whose default is computed; leave the column out");
+        }
+        defaults.put(column.name(), Expressions.compute(session, value, 1));
       }
     }
     reader =

@@ -181,7 +181,9 @@ final class RebuiltRestore {
 
   /** A newer column's constant default, or else what the old rows got as it was added. */
   private Expr unsetValue(Column column, ChangeLayout layout) {
-    if (column.defaultValue() != null) {
+    if (column.defaultValue() != null
+        || layout.isComputed(column.id())
+            && ColumnDefaults.isConstant(layout.defaultExpression(column))) {
       return layout.defaultExpression(column);
     }
     for (Table generation : whole.generations()) {

@@ -116,7 +116,7 @@ public final class ReferentialActions {
         || isShared()
             && (!ofDeleted || action != Action.RESTRICT && isReplaced(gone.reference().child()))
         || action == Action.RESTRICT && set.isEverything()) {
-      gone.leaveToCheck(session, set);
+      gone.leaveToCheck(session, set, action);
       return;
     }
     Reference held =
@@ -139,7 +139,7 @@ public final class ReferentialActions {
       }
     }
     if (action == Action.SET_DEFAULT || isShared()) {
-      gone.leaveToCheck(session, set);
+      gone.leaveToCheck(session, set, action);
     }
   }
 

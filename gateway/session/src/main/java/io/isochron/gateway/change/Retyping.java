@@ -31,7 +31,9 @@ import io.isochron.sql.lex.TypeNames;
 import io.isochron.sql.lex.UserTypes;
 import io.isochron.sql.statement.Alteration;
 import io.isochron.sql.statement.ConstraintAlteration;
+import io.isochron.sql.statement.DefaultDefinition;
 import io.isochron.sql.statement.SequenceClauses;
+import io.isochron.sql.statement.Source;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,8 +48,10 @@ final class Retyping {
    *
    * @param value an expression over the table's columns as they are
    * @param inPlace whether the stored bytes already are the new values
+   * @param roundsDefault whether the new type cannot hold the constant default exactly
    */
-  private record Conversion(Retyping of, Column column, Expr value, boolean inPlace) {}
+  private record Conversion(
+      Retyping of, Column column, Expr value, boolean inPlace, boolean roundsDefault) {}
 
   private final HeldTable held;
   private final SessionState session;
@@ -109,6 +113,7 @@ final class Retyping {
       }
       Rebuild.run(held, schema, values, false);
     }
+    all.stream().filter(Conversion::roundsDefault).forEach(it -> it.of.keepDefault());
     all.forEach(it -> it.of.validate(it.column, it.inPlace));
   }
 
@@ -138,7 +143,12 @@ final class Retyping {
       // The old values go, and the new ones may come from what the transaction has read.
       session.definitions().lockToDrop(List.of(held.table()), session.definitions().known());
     }
-    String byDefault = convertedDefault(type);
+    Expr constant = convertedDefault(type);
+    String byDefault =
+        constant == null
+            ? null
+            : Violations.text(
+                constant.type(), Expressions.compute(session, constant, 1), ZoneOffset.UTC);
     boolean isCast = isPlainCast(value, stored);
     // RESTORE casts the old values of a column that has kept its place among the ids.
     int id = ColumnIds.of(isCast ? ColumnIds.nth(old.id()) : freePlace, type.holdsBytes());
@@ -147,7 +157,8 @@ final class Retyping {
         isCast
             && Widening.keepsValues(old.type(), type)
             && (!schema.isKey(old) || KeyCodec.width(old.type()) == KeyCodec.width(type));
-    return new Conversion(this, column, value, inPlace);
+    return new Conversion(
+        this, column, value, inPlace, constant != null && ColumnDefaults.rounds(session, constant));
   }
 
   private void retypeIdentity(DataType type) {
@@ -188,7 +199,7 @@ final class Retyping {
   }
 
   /** The constant default in another type. A computed one stays as it is written, if it fits. */
-  private @Nullable String convertedDefault(DataType type) {
+  private @Nullable Expr convertedDefault(DataType type) {
     String what = "default for column \"%s\"";
     ComputedDefault computed = held.schema().defaults().get(old.id());
     if (computed != null) {
@@ -200,11 +211,16 @@ final class Retyping {
       return null;
     }
     DataType from = ColumnDefaults.unrounded(old.type());
-    DataType to = ColumnDefaults.unrounded(type);
     Expr constant =
         Expr.Literal.of(from, ChangeLayout.defaultOf(from, old.defaultValue(), ZoneOffset.UTC), 0);
-    return Violations.text(
-        to, Expressions.compute(session, assigned(constant, to, what), 1), ZoneOffset.UTC);
+    var _ = Expressions.compute(session, assigned(constant, type, what), 1); // It must fit.
+    return assigned(constant, ColumnDefaults.unrounded(type), what);
+  }
+
+  /** Sets the default to the number that it was, for a later type that can hold it again. */
+  private void keepDefault() {
+    String number = "'%s'::%s".formatted(old.defaultValue(), ColumnDefaults.unrounded(old.type()));
+    ColumnDefaults.set(held, old.name(), new DefaultDefinition.Expression(new Source(number, 0)));
   }
 
   /** A wider type changes no equality, but may change what a condition says. */

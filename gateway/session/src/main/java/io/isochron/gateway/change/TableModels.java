@@ -29,6 +29,7 @@ import io.isochron.sql.statement.Source;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import io.isochron.sql.statement.TableStatements;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -70,7 +71,7 @@ final class TableModels {
               .toList());
       for (Constraint rule : schema.constraints()) {
         if (rule instanceof Constraint.Check check && like.parts().contains(Part.CONSTRAINTS)) {
-          Source condition = new Source(texts.expression(check.condition(), model), 0);
+          Source condition = copied(check.condition(), model, texts);
           constraints.add(new ConstraintDefinition.Check(check.name(), condition, true));
         } else if (rule instanceof Constraint.Unique it && like.parts().contains(Part.INDEXES)) {
           constraints.add(
@@ -159,7 +160,8 @@ final class TableModels {
     String text = like.parts().contains(Part.DEFAULTS) ? texts.defaultOf(model, column) : null;
     return text == null
         ? DefaultDefinition.NONE
-        : new DefaultDefinition.Expression(new Source(text, 0));
+        : new DefaultDefinition.Expression(
+            computed == null ? new Source(text, 0) : copied(computed.expression(), model, texts));
   }
 
   private static SequenceClauses clausesOf(Sequence.Options options) {
@@ -174,7 +176,11 @@ final class TableModels {
 
   private static @Nullable Source source(
       @Nullable StoredExpression stored, Table model, DefinitionTexts texts) {
-    return stored == null ? null : new Source(texts.expression(stored, model), 0);
+    return stored == null ? null : copied(stored, model, texts);
+  }
+
+  private static Source copied(StoredExpression stored, Table model, DefinitionTexts texts) {
+    return new Source(texts.expression(stored, model), 0, ZoneId.of(stored.zone()));
   }
 
   private static List<String> names(List<Integer> ids, Table model) {

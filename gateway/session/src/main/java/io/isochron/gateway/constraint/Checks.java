@@ -121,9 +121,9 @@ public final class Checks {
   }
 
   private static void run(SessionState session, Item item, ValueSet values) {
-    if (item.cause() == Cause.REMOVED && item.constraint() instanceof Constraint.ForeignKey key) {
+    if (item.cause() != Cause.WRITTEN && item.constraint() instanceof Constraint.ForeignKey key) {
       lockChild(session, item.table(), key)
-          .map(it -> new Item(it.child().id(), it.key(), Cause.REMOVED))
+          .map(it -> new Item(it.child().id(), it.key(), item.cause()))
           .ifPresent(it -> runOnHeld(session, it, values));
     } else {
       runOnHeld(session, item, values);
@@ -236,9 +236,11 @@ public final class Checks {
     Violations violations = Violations.of(session, latest.state());
     Function<Values, IsochronException> error =
         value ->
-            item.cause() == Cause.WRITTEN
-                ? violations.orphan(child, key, value)
-                : violations.stillReferenced(child, key, value);
+            switch (item.cause()) {
+              case WRITTEN -> violations.orphan(child, key, value);
+              case REMOVED -> violations.stillReferenced(child, key, value);
+              case RESTRICTED -> violations.restricted(child, key, value);
+            };
     if (!values.isEverything()) {
       Values missing =
           latest.missing(latest.table(key.parent()), key.parentColumns(), Values.of(values));
@@ -266,7 +268,7 @@ public final class Checks {
         values,
         value ->
             Violations.of(session, latest.state())
-                .stillReferenced(reference.child(), reference.key(), value));
+                .restricted(reference.child(), reference.key(), value));
   }
 
   private static void requireNoChild(

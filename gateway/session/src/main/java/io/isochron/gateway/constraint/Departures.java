@@ -81,7 +81,7 @@ public record Departures(
   }
 
   /** Has the transaction check that no row is left that refers to the deleted or the updated. */
-  public void leaveToCheck(SessionState session, ValueSet which) {
+  public void leaveToCheck(SessionState session, ValueSet which, Constraint.Action action) {
     ValueSet old = new ValueSet(session, deleted.types());
     if (which.isEverything()) {
       old.addEverything();
@@ -93,14 +93,18 @@ public record Departures(
         .checks()
         .add(
             new PendingChecks.Item(
-                reference.child().id(), reference.key(), PendingChecks.Cause.REMOVED),
+                reference.child().id(),
+                reference.key(),
+                action == Constraint.Action.RESTRICT
+                    ? PendingChecks.Cause.RESTRICTED
+                    : PendingChecks.Cause.REMOVED),
             old);
   }
 
   /** The same for both, which ends its use. */
   public void leaveAllToCheck(SessionState session) {
-    leaveToCheck(session, deleted);
-    leaveToCheck(session, updated);
+    leaveToCheck(session, deleted, Constraint.Action.NO_ACTION);
+    leaveToCheck(session, updated, Constraint.Action.NO_ACTION);
     close();
   }
 

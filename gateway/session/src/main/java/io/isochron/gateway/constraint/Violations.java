@@ -134,6 +134,19 @@ public record Violations(CatalogState state, Rights rights, ZoneId zone) {
                 .formatted(key(parent(key), key.parentColumns(), value), name(child)));
   }
 
+  IsochronException restricted(Table child, Constraint.ForeignKey key, LatestRows.Values value) {
+    return error(
+            SqlState.RESTRICT_VIOLATION,
+            child,
+            key.name(),
+            "update or delete on table \"%s\" violates RESTRICT setting of foreign key constraint \"%s\" on table \"%s\""
+                .formatted(name(parent(key)), key.name(), name(child)))
+        .with(
+            Field.DETAIL,
+            "%s is referenced from table \"%s\"."
+                .formatted(key(parent(key), key.parentColumns(), value), name(child)));
+  }
+
   private IsochronException error(SqlState code, Table table, String constraint, String message) {
     return code.error(message).with(Field.TABLE, name(table)).with(Field.CONSTRAINT, constraint);
   }

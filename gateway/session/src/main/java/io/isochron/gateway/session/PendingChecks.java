@@ -19,7 +19,9 @@ public final class PendingChecks {
     /** Rows of its table have been given them. */
     WRITTEN,
     /** Rows of a foreign key's parent have lost them. */
-    REMOVED
+    REMOVED,
+    /** The same under RESTRICT. */
+    RESTRICTED
   }
 
   /** A constraint of a table, to be checked for the values of a cause. */

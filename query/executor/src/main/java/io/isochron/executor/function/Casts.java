@@ -138,17 +138,30 @@ public final class Casts {
 
   private static Vector ofJsonScalar(Arguments in) {
     boolean truth = in.result().kind() == Kind.BOOLEAN;
+    BytesVector present = (BytesVector) DataType.JSONB.newVector(in.count());
+    int[] places = new int[in.count()];
     for (int row = 0; row < in.count(); row++) {
       Json.Kind kind = Json.at(in.vector(0), row).kind();
-      if (kind != (truth ? Json.Kind.BOOLEAN : Json.Kind.NUMBER)) {
+      places[row] = kind == Json.Kind.NULL ? -1 : present.size();
+      if (kind == (truth ? Json.Kind.BOOLEAN : Json.Kind.NUMBER)) {
+        present.append(in.vector(0), row);
+      } else if (kind != Json.Kind.NULL) {
         throw SqlState.INVALID_PARAMETER.error(
             "cannot cast jsonb %s to type %s"
                 .formatted(kind.name().toLowerCase(Locale.ROOT), in.result()));
       }
     }
     DataType own = truth ? DataType.BOOLEAN : DataType.NUMERIC;
-    return convert(
-        in, parse(in.with(in.rows(), in.types(), own), in.bytes(0)), own, in.result(), true);
+    Arguments given = in.with(new Rows(present.size(), present), in.types(), own);
+    Vector values = convert(in, parse(given, present), own, in.result(), true);
+    return in.build(
+        (row, out) -> {
+          if (places[row] < 0) {
+            out.appendNull();
+          } else {
+            out.append(values, places[row]);
+          }
+        });
   }
 
   /** Converts values that are not NULL, for another kernel. */

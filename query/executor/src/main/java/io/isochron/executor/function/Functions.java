@@ -88,7 +88,8 @@ public final class Functions {
       if (generic == GenericFunction.NULLIF && first.equals(DataType.TIMESTAMP)) {
         return new Expr.Call(name, List.of(arguments.getFirst(), coerced.getLast()), first);
       }
-      if (generic == GenericFunction.NULLIF && first.equals(DataType.DATE)) {
+      if (generic == GenericFunction.NULLIF
+          && (first.equals(DataType.DATE) || first.equals(DataType.REAL))) {
         return Exprs.cast(call, first);
       }
 

@@ -42,9 +42,20 @@ enum GenericFunction implements Kernel {
       throw Signature.undefined(sqlName(), arguments);
     }
     return switch (this) {
-      case NULLIF, GREATEST, LEAST -> Exprs.unify(arguments, name());
+      case NULLIF -> compared(arguments);
+      case GREATEST, LEAST -> Exprs.unify(arguments, name());
       case CONCAT, CONCAT_WS -> ExprTrees.map(arguments, GenericFunction::printed);
     };
+  }
+
+  /** A REAL and a number of another type are compared as doubles. */
+  private List<Expr> compared(List<Expr> arguments) {
+    List<Expr> unified = Exprs.unify(arguments, name());
+    boolean rounded =
+        unified.getFirst().type().equals(DataType.REAL)
+            && !arguments.stream()
+                .allMatch(it -> it instanceof Expr.Untyped || it.type().equals(DataType.REAL));
+    return rounded ? ExprTrees.map(arguments, it -> Exprs.coerce(it, DataType.DOUBLE)) : unified;
   }
 
   /** A cast spells a BOOLEAN out, but concat prints it as a result would be. */

@@ -1,5 +1,7 @@
 package io.isochron.sql.bind;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
@@ -39,8 +41,13 @@ public final class StoredExpressions {
    * @param sequences gives the id of the sequence that a literal names
    */
   public static StoredExpression defineDefault(
-      Source source, Column column, ZoneId zone, ToIntFunction<String> sequences, UserTypes types) {
+      Source source,
+      Column column,
+      ZoneId usual,
+      ToIntFunction<String> sequences,
+      UserTypes types) {
     requirePlain(source, "DEFAULT expression");
+    ZoneId zone = requireNonNullElse(source.zone(), usual);
     Map<String, Integer> ids = new TreeMap<>();
     sequenceNames(source.text()).forEach(it -> ids.put(it.text(), sequences.applyAsInt(it.text())));
     Map<String, DataType> named = new TreeMap<>();
@@ -58,8 +65,9 @@ public final class StoredExpressions {
 
   /** Checks a condition on a table's rows, and gives it as it is kept. */
   public static StoredExpression defineCondition(
-      Source source, String table, Schema schema, ZoneId zone, UserTypes types) {
+      Source source, String table, Schema schema, ZoneId usual, UserTypes types) {
     requirePlain(source, "a constraint or an index");
+    ZoneId zone = requireNonNullElse(source.zone(), usual);
     String text = unqualified(source.text(), table);
     Map<String, DataType> named = new TreeMap<>();
     Binding binding = alone(zone, named, types);

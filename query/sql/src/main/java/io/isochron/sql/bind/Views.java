@@ -84,7 +84,8 @@ final class Views {
 
   /**
    * At an older delta, a column may be narrower. And in format 1, NULLIF of a date or a timestamp
-   * had the wider type of its two arguments.
+   * had the wider type of its two arguments. Up to format 3, that of an exact number and a REAL was
+   * a REAL.
    */
   private static Relation withTypesAsStored(Relation query, Tables.View view) {
     List<Column> columns = view.columns();
@@ -95,6 +96,7 @@ final class Views {
       if (!now.equals(stored)
           && !now.scalar().isSameEnum(stored.scalar())
           && (Widening.keepsValues(now, stored)
+              || stored.equals(DataType.REAL) && now.equals(DataType.DOUBLE)
               || view.zone() == null && MOMENTS.contains(stored) && MOMENTS.contains(now))) {
         values.set(i, Exprs.cast(values.get(i), stored));
       }

@@ -3,14 +3,22 @@ package io.isochron.sql.statement;
 import io.isochron.sql.lex.Lexer;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
+import java.time.ZoneId;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The text of one statement or query.
  *
  * @param offset the characters before it in what the client sent, for the positions in errors
+ * @param zone that of its literals, if it is copied from a definition
  */
-public record Source(String text, int offset) {
+public record Source(String text, int offset, @Nullable ZoneId zone) {
+  /** One in the time zone of whoever runs it. */
+  public Source(String text, int offset) {
+    this(text, offset, null);
+  }
+
   /** A new reader of the text. */
   public Tokens tokens() {
     return new Tokens(new Lexer(text, offset));

@@ -428,6 +428,10 @@ final class QueryText {
       qualifiedOperator();
     } else if (tokens.accept("for", "system_time")) {
       period(token);
+    } else if (tokens.accept("for", "read", "only")) {
+      if (!tokens.atEnd() && !tokens.peek().isAny(Set.of(")", "limit", "offset", "fetch"))) {
+        throw tokens.syntaxError();
+      }
     } else if (tokens.accept("tablesample")) {
       sample(token);
     } else if (tokens.accept("collate")) {
