@@ -2,6 +2,7 @@ package io.isochron.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.ZoneId;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
@@ -31,11 +32,12 @@ import org.jspecify.annotations.Nullable;
 final class NamedStatements {
   private static final int MOST = 10_000;
 
-  /** The columns are empty if it gives no rows. */
+  /** The columns are empty if it gives no rows. The zone is that of its literals. */
   record Named(
       Statement.Plannable statement,
       List<DataType> types,
       List<ResultColumn> columns,
+      ZoneId zone,
       Hold memory) {}
 
   private final SessionState session;
@@ -56,12 +58,13 @@ final class NamedStatements {
       throw SqlState.LIMIT_EXCEEDED.error(
           "a connection may have at most " + MOST + " prepared statements; deallocate some first");
     }
-    CompiledPlan plan = plan(prepare.statement(), prepare.types(), tables);
+    ZoneId zone = session.settings().zone();
+    CompiledPlan plan = plan(prepare.statement(), prepare.types(), zone, tables);
     Hold memory = session.memory().hold("a prepared statement");
     memory.set(Footprint.of(prepare.statement().source().text()));
     byName.put(
         prepare.name(),
-        new Named(prepare.statement(), plan.planned().parameterTypes(), plan.columns(), memory));
+        new Named(prepare.statement(), plan.planned().parameterTypes(), plan.columns(), zone, memory));
     return new Result.Completed("PREPARE");
   }
 
@@ -96,7 +99,7 @@ final class NamedStatements {
                 i -> "(" + execute.arguments().get(i).text() + ")::" + types.get(i).unlimited())
             .collect(Collectors.joining(", ", "SELECT ", ""));
     Snapshot snapshot = new Snapshot(session, Parameters.NONE).forQuery();
-    CompiledPlan plan = plan(new Statement.Query(new Source(sql, 0)), List.of(), snapshot);
+    CompiledPlan plan = plan(new Statement.Query(new Source(sql, 0)), List.of(), session.settings().zone(), snapshot);
     try (RowSource values = new Queries(session, snapshot, Parameters.NONE).select(plan).source()) {
       return new Parameters(types, requireNonNull(values.next()).columns());
     }
@@ -104,18 +107,18 @@ final class NamedStatements {
 
   /** Blocks. */
   CompiledPlan plan(Named named, Tables tables) {
-    CompiledPlan plan = plan(named.statement, presentTypes(named), tables);
+    CompiledPlan plan = plan(named.statement, presentTypes(named), named.zone, tables);
     if (!ResultColumn.describeAlike(plan.columns(), named.columns)) {
       throw Prepared.columnsChanged();
     }
     return plan;
   }
 
-  private CompiledPlan plan(Statement.Plannable statement, List<DataType> types, Tables tables) {
+  private CompiledPlan plan(Statement.Plannable statement, List<DataType> types, ZoneId zone, Tables tables) {
     return plans.plan(
         statement,
         new ArrayList<>(types),
-        session.settings().zone(),
+        zone,
         tables,
         session.memory(),
         session.cancellation()::check);

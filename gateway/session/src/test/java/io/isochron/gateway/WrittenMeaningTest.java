@@ -73,9 +73,6 @@ class WrittenMeaningTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "EXECUTE plans in the present zone",
-      withExceptions = AssertionError.class)
   void aPreparedLiteralKeepsItsInstantWhileArgumentsFollowTheTimeZone() throws SQLException {
     one.run("SET timezone = 'Asia/Tokyo'");
     one.run("PREPARE p (TIMESTAMPTZ) AS SELECT (TIMESTAMPTZ '2020-05-02 00:00')::text, $1::text");

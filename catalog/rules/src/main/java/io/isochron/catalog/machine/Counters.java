@@ -1,5 +1,6 @@
 package io.isochron.catalog.machine;
 
+import io.isochron.catalog.state.NameLock;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.OpenWrite;
@@ -27,11 +28,11 @@ final class Counters {
 
   private Counters() {}
 
-  /** Returns the id of a new counter, whose first number is given. */
-  static int create(Draft draft, long first) {
+  /** Returns the id of a new counter, which stands at a number. */
+  static int create(Draft draft, long at, boolean isCalled) {
     Sequences all = draft.sequences;
     int id = all.lastId() + 1;
-    Sequences.Counter counter = new Sequences.Counter(first, false, draft.branchOf());
+    Sequences.Counter counter = new Sequences.Counter(at, isCalled, draft.branchOf());
     draft.sequences =
         new Sequences(all.byName(), Draft.persistent(all.counters()).plus(id, counter), id);
     return id;
@@ -96,7 +97,17 @@ final class Counters {
       throw SqlState.ROLLED_BACK.error(
           "sequence \"%s\" has been changed meanwhile; try again".formatted(sequence.name()));
     }
+    if (draft.entryFormat >= 4 && isBeingReplaced(draft, sequence)) {
+      NameLocks.requireFree(draft.before, write, List.of(new NameLock(NameLock.Kind.RELATION, sequence.name(), NameLock.Mode.USE)));
+    }
     return draft.sequences.counterOf(sequence);
+  }
+
+  /** Whether an open write has given it another counter, which would miss what this one gives. */
+  private static boolean isBeingReplaced(Draft draft, Sequence sequence) {
+    return draft.writes.values().stream()
+        .flatMap(it -> it.definitions().edits().sequences().values().stream())
+        .anyMatch(it -> it.id() == sequence.id() && it.counter() != sequence.counter());
   }
 
   private static void put(Draft draft, Sequence sequence, long last, boolean isCalled) {

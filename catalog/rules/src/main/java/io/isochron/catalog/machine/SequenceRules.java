@@ -20,7 +20,7 @@ final class SequenceRules {
     if (draft.sequences.byName().size() >= MOST) {
       throw SqlState.LIMIT_EXCEEDED.error("there are " + MOST + " sequences; drop some first");
     }
-    int id = Counters.create(draft, create.options().start());
+    int id = Counters.create(draft, create.options().start(), false);
     put(
         draft,
         new Sequence(id, create.name(), create.options(), id, existing(draft, create.ownedBy())));
@@ -44,7 +44,12 @@ final class SequenceRules {
               : "RESTART value (%d) cannot be greater than MAXVALUE (%d)"
                   .formatted(at, options.max()));
     }
-    int counter = alter.restart() == null ? old.counter() : Counters.create(draft, at);
+    int counter = old.counter();
+    if (alter.restart() != null) {
+      counter = Counters.create(draft, at, false);
+    } else if (draft.entryFormat >= 4 && !options.equals(old.options())) {
+      counter = Counters.create(draft, at, draft.sequences.counterOf(old).isCalled());
+    }
     remove(draft, old);
     put(
         draft,

@@ -1,5 +1,7 @@
 package io.isochron.gateway.change;
 
+import io.isochron.catalog.machine.NameLocks;
+import io.isochron.sql.lex.Tokens;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Reference;
 import io.isochron.catalog.state.Right;
@@ -65,7 +67,10 @@ public final class LoneChange {
     if (!session.transaction().isBlank(settings) || session.temporary().actsOnCommit()) {
       return Changes.run(session, statement, parameters, planner);
     }
-    session.sequences().beginRepeatable();
+    return session.sequences().repeatable(() -> runUntilSaved(settings));
+  }
+
+  private Result runUntilSaved(Settings settings) {
     // A labelled write is opened anyway, and a repeat must hear of its label before all else.
     boolean passes = settings.ifSet(Setting.LABEL) == null;
     for (int tries = 0; passes && tries < MOST_TRIES; tries++) {
@@ -135,8 +140,9 @@ public final class LoneChange {
         Snapshot snapshot = new Snapshot(session, parameters).knowing(locked);
         return Changes.runAndCommit(session, statement, locked, snapshot, parameters, planner);
       } catch (IsochronException e) {
-        // A refusal that names a table is for one that a longer write holds.
+        // A refusal that names a table or a write is for what a longer write holds.
         if (e.state() != SqlState.TABLE_BUSY
+            || NameLocks.holder(e).isPresent()
             || e.fields().containsKey(IsochronException.Field.TABLE)) {
           throw e;
         }
@@ -198,6 +204,21 @@ public final class LoneChange {
   private void beginAgain(Settings settings) {
     session.transaction().release(settings);
     session.transaction().forgetSnapshot();
-    session.sequences().repeat();
+    session.sequences().repeat(numbersOnlyOfferedRows());
+  }
+
+  /** PostgreSQL computes the rows to insert before it waits for others, and updates after that. */
+  private boolean numbersOnlyOfferedRows() {
+    if (!mayOnlyAddKeys()) {
+      return false;
+    }
+    Tokens tokens = statement.source().tokens();
+    while (!tokens.atEnd() && !tokens.at("do", "update")) {
+      tokens.next();
+    }
+    while (!tokens.atEnd() && !tokens.at("default") && !tokens.peek().text().equals("nextval")) {
+      tokens.next();
+    }
+    return tokens.atEnd();
   }
 }

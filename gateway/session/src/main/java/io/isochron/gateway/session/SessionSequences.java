@@ -2,6 +2,8 @@ package io.isochron.gateway.session;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.isochron.core.run.Futures;
+import java.util.function.Supplier;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Sequence;
@@ -28,8 +30,14 @@ public final class SessionSequences {
   private final Map<Integer, Long> current = new ConcurrentHashMap<>();
   private volatile int lastUsed;
 
-  /** For each sequence, the last range that the running statement has drawn on, as it found it. */
+  /** For each sequence, the last numbers that the running statement has been given. */
   private final Map<Integer, Range> drawn = new ConcurrentHashMap<>();
+
+  /** Those of its earlier try, which it gets again. They end with the statement. */
+  private final Map<Integer, Range> returned = new ConcurrentHashMap<>();
+
+  private Map<Integer, Long> currentAtStart = Map.of();
+  private int lastUsedAtStart;
 
   SessionSequences(SessionState session) {
     this.session = session;
@@ -53,19 +61,21 @@ public final class SessionSequences {
 
   private void draw(Sequence sequence, int wanted, LongVector numbers) {
     Sequence.Options options = sequence.options();
-    Range range = cached.remove(sequence.id());
+    Map<Integer, Range> stock = returned.containsKey(sequence.id()) ? returned : cached;
+    Range range = stock.remove(sequence.id());
     if (range == null || !range.sequence.equals(sequence)) {
       long count = Math.max(wanted, options.cache());
       long first = run(new Command.TakeNumbers(sequence, write(), count));
       range = new Range(sequence, first, options.available(first, count));
+      stock = cached;
     }
-    drawn.put(sequence.id(), range);
     long used = Math.min(wanted, range.count);
+    drawn.put(sequence.id(), new Range(sequence, range.next, used));
     for (int i = 0; i < used; i++) {
       numbers.append(range.next + i * options.increment());
     }
     if (used < range.count) {
-      cached.put(
+      stock.put(
           sequence.id(),
           new Range(sequence, range.next + used * options.increment(), range.count - used));
     }
@@ -86,6 +96,7 @@ public final class SessionSequences {
           }
           var _ = run(new Command.SetCounter(sequence, write(), value, isCalled));
           drawn.remove(sequence.id());
+          returned.remove(sequence.id());
           cached.remove(sequence.id());
           if (isCalled) {
             current.put(sequence.id(), value);
@@ -112,14 +123,31 @@ public final class SessionSequences {
                 () -> SqlState.UNAVAILABLE.error("lastval is not yet defined in this session")));
   }
 
-  /** A statement begins that may have to run again. */
-  public void beginRepeatable() {
+  /** Runs a statement that may {@link #repeat}. */
+  public <T> T repeatable(Supplier<T> statement) {
     drawn.clear();
+    currentAtStart = Map.copyOf(current);
+    lastUsedAtStart = lastUsed;
+    try {
+      return statement.get();
+    } finally {
+      returned.clear();
+    }
   }
 
-  /** It runs again. Nobody has seen its numbers, so it gets them again and leaves no gap. */
-  public void repeat() {
-    Locks.holding(lock, () -> cached.putAll(drawn));
+  /**
+   * It runs again, from the {@code currval} with which it began.
+   *
+   * @param keepsNumbers whether it gets its numbers again, and so leaves no gap. Those who overtook
+   *     it may have saved later ones, so an update needs new ones.
+   */
+  public void repeat(boolean keepsNumbers) {
+    current.clear();
+    current.putAll(currentAtStart);
+    lastUsed = lastUsedAtStart;
+    if (keepsNumbers) {
+      returned.putAll(drawn);
+    }
   }
 
   /** DISCARD ALL. */
@@ -129,8 +157,13 @@ public final class SessionSequences {
     lastUsed = 0;
   }
 
-  /** The catalog refuses a definition that is out of date, so the state at hand is tried first. */
+  /** Waits for another transaction that has altered the sequence. */
   private void using(Function<CatalogState, Sequence> finder, Consumer<Sequence> action) {
+    var _ = session.cluster().writes().queues().pastNameLocks(session.patience(), Futures.asSupplier(() -> attempt(finder, action)));
+  }
+
+  /** The catalog refuses a definition that is out of date, so the state at hand is tried first. */
+  private void attempt(Function<CatalogState, Sequence> finder, Consumer<Sequence> action) {
     lock.lock();
     try {
       action.accept(finder.apply(atHand()));
