@@ -2,7 +2,6 @@ package io.isochron.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.ZoneId;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
@@ -20,6 +19,7 @@ import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Footprint;
 import io.isochron.sql.statement.Source;
 import io.isochron.sql.statement.Statement;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,7 +64,8 @@ final class NamedStatements {
     memory.set(Footprint.of(prepare.statement().source().text()));
     byName.put(
         prepare.name(),
-        new Named(prepare.statement(), plan.planned().parameterTypes(), plan.columns(), zone, memory));
+        new Named(
+            prepare.statement(), plan.planned().parameterTypes(), plan.columns(), zone, memory));
     return new Result.Completed("PREPARE");
   }
 
@@ -99,7 +100,12 @@ final class NamedStatements {
                 i -> "(" + execute.arguments().get(i).text() + ")::" + types.get(i).unlimited())
             .collect(Collectors.joining(", ", "SELECT ", ""));
     Snapshot snapshot = new Snapshot(session, Parameters.NONE).forQuery();
-    CompiledPlan plan = plan(new Statement.Query(new Source(sql, 0)), List.of(), session.settings().zone(), snapshot);
+    CompiledPlan plan =
+        plan(
+            new Statement.Query(new Source(sql, 0)),
+            List.of(),
+            session.settings().zone(),
+            snapshot);
     try (RowSource values = new Queries(session, snapshot, Parameters.NONE).select(plan).source()) {
       return new Parameters(types, requireNonNull(values.next()).columns());
     }
@@ -114,7 +120,8 @@ final class NamedStatements {
     return plan;
   }
 
-  private CompiledPlan plan(Statement.Plannable statement, List<DataType> types, ZoneId zone, Tables tables) {
+  private CompiledPlan plan(
+      Statement.Plannable statement, List<DataType> types, ZoneId zone, Tables tables) {
     return plans.plan(
         statement,
         new ArrayList<>(types),

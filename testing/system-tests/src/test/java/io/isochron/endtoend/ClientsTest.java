@@ -83,7 +83,7 @@ class ClientsTest extends OnCluster {
               "Table \"public.parcels\"",
               "zone | character varying(3) | | not null |",
               "id | bigint | | not null |",
-              "charge | numeric(12,2) | | | 0\n",
+              "charge | numeric(12,2) | | | 0" + (command.contains("+") ? " |" : "\n"),
               "\"parcels_pkey\" PRIMARY KEY, btree (id, zone)");
     }
     assertThat(psql("\\d+ free_parcels")).contains("id | bigint", "WHERE charge = 0;");

@@ -1,8 +1,8 @@
 package io.isochron.catalog.machine;
 
-import io.isochron.catalog.state.NameLock;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.AuditEvent;
+import io.isochron.catalog.state.NameLock;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Sequences;
@@ -98,7 +98,10 @@ final class Counters {
           "sequence \"%s\" has been changed meanwhile; try again".formatted(sequence.name()));
     }
     if (draft.entryFormat >= 4 && isBeingReplaced(draft, sequence)) {
-      NameLocks.requireFree(draft.before, write, List.of(new NameLock(NameLock.Kind.RELATION, sequence.name(), NameLock.Mode.USE)));
+      NameLocks.requireFree(
+          draft.before,
+          write,
+          List.of(new NameLock(NameLock.Kind.RELATION, sequence.name(), NameLock.Mode.USE)));
     }
     return draft.sequences.counterOf(sequence);
   }

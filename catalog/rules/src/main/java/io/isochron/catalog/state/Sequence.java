@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * rollback takes that back.
  *
  * @param id never used again
- * @param counter the id of its counter. A restart or new options give it a new one, which a rollback can undo.
+ * @param counter the id of its counter. A restart or new options give it a new one, which a
+ *     rollback can undo.
  * @param ownedBy the column with which it is dropped, if any
  */
 public record Sequence(int id, String name, Options options, int counter, @Nullable Owner ownedBy) {

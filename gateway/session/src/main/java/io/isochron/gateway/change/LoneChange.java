@@ -1,7 +1,6 @@
 package io.isochron.gateway.change;
 
 import io.isochron.catalog.machine.NameLocks;
-import io.isochron.sql.lex.Tokens;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Reference;
 import io.isochron.catalog.state.Right;
@@ -23,6 +22,7 @@ import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.Tables;
+import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.statement.Statement;
 import java.util.EnumSet;
 import java.util.List;

@@ -2,8 +2,6 @@ package io.isochron.gateway.session;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.isochron.core.run.Futures;
-import java.util.function.Supplier;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Sequence;
@@ -11,6 +9,7 @@ import io.isochron.coordinator.write.Write;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
 import io.isochron.core.run.Locks;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A session's use of sequences. No rollback undoes any of it. Thread-safe; its calls block. */
 public final class SessionSequences {
@@ -159,7 +159,12 @@ public final class SessionSequences {
 
   /** Waits for another transaction that has altered the sequence. */
   private void using(Function<CatalogState, Sequence> finder, Consumer<Sequence> action) {
-    var _ = session.cluster().writes().queues().pastNameLocks(session.patience(), Futures.asSupplier(() -> attempt(finder, action)));
+    var _ =
+        session
+            .cluster()
+            .writes()
+            .queues()
+            .pastNameLocks(session.patience(), Futures.asSupplier(() -> attempt(finder, action)));
   }
 
   /** The catalog refuses a definition that is out of date, so the state at hand is tried first. */
