@@ -45,9 +45,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands {@code follow} and {@code ingest}, with a real broker. */
 class FeedsTest extends OnCluster {
+  private static final String EVENT =
+      "{'op':'%s','%s':{'id':%d,'body':%s},'source':{'lsn':%d}}".replace('\'', '"');
+  private static final String UNLOGGED = "\"__debezium_unavailable_value\"";
+
   private final List<Process> started = new ArrayList<>();
   private KafkaServer kafka;
   private Path folder;
@@ -295,23 +300,45 @@ class FeedsTest extends OnCluster {
   @Test
   void aRowKeepsItsLargeValuesThroughChangesOfKeyInAnyPartitions() throws Exception {
     first.run("CREATE TABLE moved (id INT PRIMARY KEY, body TEXT)");
-    String event = "{'op':'%s','%s':{'id':%d,'body':%s},'source':{'lsn':%d}}".replace('\'', '"');
-    String unlogged = "\"__debezium_unavailable_value\"";
-    produce("moved", 2, List.of(event.formatted("c", "after", 0, "\"a,\\n\\\"b\"", 0)));
+    produce("moved", 2, List.of(EVENT.formatted("c", "after", 0, "\"a,\\n\\\"b\"", 0)));
     int[] partitions = {2, 0, 0, 1, 0};
     for (int id = 1; id < partitions.length; id++) {
       produce(
           "moved",
           partitions[id - 1],
-          List.of(event.formatted("d", "before", id - 1, "null", id)),
+          List.of(EVENT.formatted("d", "before", id - 1, "null", id)),
           "__debezium.newkey");
-      produce("moved", partitions[id], List.of(event.formatted("c", "after", id, unlogged, id)));
+      produce("moved", partitions[id], List.of(EVENT.formatted("c", "after", id, UNLOGGED, id)));
     }
     String ingest = "ingest moved --from kafka:/moved --format debezium --once --interval 1min";
     run(ingest).succeeded();
     assertThat(first.rows("SELECT * FROM moved")).containsExactly("4,a,\n\"b");
-    produce("moved", 0, List.of(event.formatted("c", "after", 9, unlogged, 9)));
+    produce("moved", 0, List.of(EVENT.formatted("c", "after", 9, UNLOGGED, 9)));
     assertThat(run(ingest).failed()).contains("REPLICA IDENTITY FULL");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the old row is gone when its create is fetched",
+      withExceptions = AssertionError.class)
+  void aRowKeepsItsLargeValuesThroughAChangeOfKeyThatSpansDeltas() throws Exception {
+    first.run(
+        "CREATE TABLE split (id INT PRIMARY KEY, body TEXT)", "INSERT INTO split VALUES (1, 'x')");
+    produce("split", 0, List.of(EVENT.formatted("d", "before", 1, "null", 1)), "__debezium.newkey");
+    produce("split", 0, List.of(EVENT.formatted("c", "after", 2, UNLOGGED, 1)));
+    run("ingest split --from kafka:/split --format debezium --once --max-records 1").succeeded();
+    assertThat(first.rows("TABLE split")).containsExactly("2,x");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an update is taken to find its row",
+      withExceptions = AssertionError.class)
+  void anUpdateThatLacksTheLargeValuesOfAnUnknownRowStopsIngest() throws Exception {
+    first.run("CREATE TABLE compacted (id INT PRIMARY KEY, body TEXT)");
+    produce("compacted", 0, List.of(EVENT.formatted("u", "after", 1, UNLOGGED, 1)));
+    assertThat(run("ingest compacted --from kafka:/compacted --format debezium --once").failed())
+        .contains("REPLICA IDENTITY FULL");
   }
 
   @Test
