@@ -50,8 +50,7 @@ final class Programs {
     return switch (request.program()) {
       case Program.Fragment fragment -> fragments.run(fragment.bytes(), rows, memory, check);
       case Program.Versions _ -> new VersionPages(rows);
-      case Program.Digest(long salt) ->
-          onePage(Codec.versioned(ScrubDigest.class).encode(ScrubDigest.of(rows, salt, lookUp)));
+      case Program.Digest(long salt) -> onePage(ScrubDigest.of(rows, salt, lookUp).bytes());
       case Program.Cut cut ->
           onePage(
               Codec.versioned(Program.Cuts.class).encode(Exports.cut(request.scan(), cut, rows)));

@@ -4,6 +4,8 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.StoredRow;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.bytes.Hash;
 import io.isochron.host.cold.VersionDigest;
 import java.util.NavigableMap;
@@ -16,6 +18,15 @@ import java.util.function.Function;
  */
 record ScrubDigest(VersionDigest versions, long lookups) {
   private static final int SAMPLED_KEYS = 512;
+  private static final Codec<ScrubDigest> CODEC =
+      Codec.versioned(ScrubDigest.class).acrossClusters(Format.OLDEST_WRITTEN);
+
+  /**
+   * These are compared as they are, so they must not show whether the node has heard of an upgrade.
+   */
+  byte[] bytes() {
+    return CODEC.encode(this);
+  }
 
   /** The sample is the keys with the least salted hashes, so it does not depend on their order. */
   static ScrubDigest of(BatchCursor versions, long salt, Function<byte[], StoredRow> lookUp) {
