@@ -1,0 +1,18 @@
+# A suite that fails only for a real cause
+
+Three tests had failed by chance: `OldCatalogFolderTest`, and the fault tests `bursts` and `real-engines`. A model reviewer listed likely causes by reading.
+
+| Cause | What was done |
+| --- | --- |
+| Bugs in the product | Three are fixed: [equal lineages](bugs/two-histories-one-lineage.md), [a slow witness](bugs/recovery-takes-slow-node-for-absent.md) and [a fence at an upgrade](bugs/upgrade-fences-a-sound-copy.md) |
+| Ports were probed and not held | Every cluster claims its range |
+| The simulation outweighed the nodes' background work | Its JVMs run in the idle class. Running it before the clusters would lengthen the suite |
+| `bursts` wanted every node level beside large writes, which is not promised | Copies must reach a fixed delta beside them, and every node be `up` afterwards. The random faults keep the old wait |
+| Logs came before the cause | A failure begins with its cause, and a fault test's with its seed too |
+| Every cluster sizes itself for the whole machine | Not changed |
+| Programs are installed inside timed tests | Not changed |
+
+A model that wrote none of these changes compared the tests. It found the new wait of `bursts` acceptable though not identical, and noted that the idle class lightens the fault tests' load.
+It found `power-cuts` weaker: that case now runs with `start_with_member_absent`, and so no longer covers the default gate.
+
+None of the three tests has been run ten times under the suite's load.
