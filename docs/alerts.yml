@@ -88,7 +88,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} nears its limit of open files, at which it stops."
+          summary: "{{ $labels.instance }} nears its limit of open files."
 
       - alert: IsochronClientsRefused
         expr: sum by (sqlstate) (increase(isochron_errors_total{sqlstate=~"55000|40003|53100"}[5m])) > 0

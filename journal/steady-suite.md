@@ -10,7 +10,9 @@ Three tests had failed by chance: `OldCatalogFolderTest`, and the fault tests `b
 | `bursts` wanted every node level beside large writes, which is not promised | Copies must reach a fixed delta beside them, and every node be `up` afterwards. The random faults keep the old wait |
 | Logs came before the cause | A failure begins with its cause, and a fault test's with its seed too |
 | Every cluster sizes itself for the whole machine | Not changed |
-| Programs are installed inside timed tests | Not changed |
+| Programs were installed inside timed tests | A class installs its clients before its tests begin |
+| A real thread could derail a simulated world | [Its monitors are waited for within the step](bugs/real-thread-derails-simulation.md) |
+| The end of the output did not name the failed test | `./isochron test` repeats the failures last |
 
 A model that wrote none of these changes compared the tests. It found the new wait of `bursts` acceptable though not identical, and noted that the idle class lightens the fault tests' load.
 It found `power-cuts` weaker: that case now runs with `start_with_member_absent`, and so no longer covers the default gate.

@@ -53,6 +53,9 @@ class OutcomesTest extends GatewayTest {
       one.refuses(SqlState.ROLLED_BACK, "CREATE VIEW #_v AS TABLE #");
       two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_v");
     }
+    cancelWritesBefore(2);
+    one.refuses(SqlState.ROLLED_BACK, "DROP TABLE #");
+    assertThat(one.rows()).isEqualTo(UNCHANGED);
   }
 
   @Test

@@ -21,6 +21,7 @@ import liquibase.exception.CommandExecutionException;
 import org.flywaydb.core.Flyway;
 import org.flywaydb.core.api.FlywayException;
 import org.flywaydb.core.api.output.MigrateResult;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +31,12 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class ApplicationsTest extends OnCluster {
   @TempDir private Path folder;
+
+  @BeforeAll
+  static void installApplications() throws Exception {
+    ClientsTest.installClients();
+    TrinoServer.home();
+  }
 
   private Application application(String name) throws SQLException {
     return Application.create(first, cluster.connection().gateways().getFirst(), name);
@@ -155,7 +162,7 @@ class ApplicationsTest extends OnCluster {
   @Test
   void odbcDescribesTablesPagesAndLocks() throws Exception {
     Application app = application("odbc");
-    app.run(folder, Tools.install("python", "pyodbc", "psqlodbc"), resource("odbc_application.py"));
+    app.run(folder, ClientsTest.odbcPython(), resource("odbc_application.py"));
     assertEdited(app);
   }
 

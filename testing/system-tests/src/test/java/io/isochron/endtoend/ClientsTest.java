@@ -36,6 +36,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.hibernate.SessionFactory;
 import org.hibernate.cfg.Configuration;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
@@ -135,8 +136,24 @@ class ClientsTest extends OnCluster {
   @Test
   void odbcKeepsEveryRowThatItWasToldIsIn() throws Exception {
     first.run("CREATE TABLE payments (id INTEGER PRIMARY KEY)");
-    run(Map.of(), Tools.install("python", "pyodbc", "psqlodbc"), script("odbc_client.py"));
+    run(Map.of(), odbcPython(), script("odbc_client.py"));
     assertThat(second.rows("SELECT id FROM payments ORDER BY id")).containsExactly("1", "2", "3");
+  }
+
+  /** Downloads do not count against a test's time limit here. */
+  @BeforeAll
+  static void installClients() throws IOException {
+    python();
+    odbcPython();
+    nodeModules();
+  }
+
+  static Path odbcPython() throws IOException {
+    return Tools.install("python", "pyodbc", "psqlodbc");
+  }
+
+  private static Path nodeModules() throws IOException {
+    return Tools.nodeModules("node-postgres", "pg@8.23.1");
   }
 
   static Path python() throws IOException {
@@ -209,24 +226,9 @@ class ClientsTest extends OnCluster {
 
   @Test
   void nodePostgresWorks() throws Exception {
-    Path node = Tools.find("node", "nodejs");
-    Path npm = Tools.find("npm", "nodejs");
-    Map<String, String> path = Map.of("PATH", node.getParent() + ":" + System.getenv("PATH"));
-    Path home =
-        Tools.once(
-            "node-postgres",
-            into ->
-                run(
-                    path,
-                    npm,
-                    "install",
-                    "--ignore-scripts",
-                    "--prefix",
-                    into.toString(),
-                    "pg@8.23.1"));
     run(
-        Map.of("NODE_PATH", home.resolve("node_modules").toString()),
-        node,
+        Map.of("NODE_PATH", nodeModules().toString()),
+        Tools.find("node", "nodejs"),
         script("node_client.js"));
     assertThat(second.number("SELECT count(*) FROM node")).isEqualTo(2);
   }

@@ -18,11 +18,14 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ColdHistoryTest extends OnCluster {
   private static final long SEED = Long.getLong("history.seed", 1);
+
+  private Path duckDb;
 
   private Path store() {
     return cluster.folder().resolve("cold");
@@ -93,6 +96,11 @@ class ColdHistoryTest extends OnCluster {
     } finally {
       Files.move(away, store());
     }
+  }
+
+  @BeforeAll
+  void installDuckDb() throws Exception {
+    duckDb = Tools.find("duckdb", "duckdb-cli");
   }
 
   @Test
@@ -326,11 +334,7 @@ class ColdHistoryTest extends OnCluster {
                 scratch));
     Tools.run(
         cluster.folder(),
-        List.of(
-            Tools.find("duckdb", "duckdb-cli").toString(),
-            "-bail",
-            "-f",
-            scratch.resolve("check.sql").toString()));
+        List.of(duckDb.toString(), "-bail", "-f", scratch.resolve("check.sql").toString()));
     assertThat(scratch.resolve("counts")).hasContent("4,4");
     assertThat(scratch.resolve("types"))
         .hasContent(

@@ -18,9 +18,13 @@ final class TrinoServer implements AutoCloseable {
   private final Path log;
   private final Process process;
 
+  static Path home() throws IOException {
+    return Tools.unpack("trino-server").resolve("opt/trino-server");
+  }
+
   TrinoServer(Application app, Path folder) throws IOException {
     this.app = app;
-    Path home = Tools.unpack("trino-server").resolve("opt/trino-server");
+    Path home = home();
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = free.getLocalPort();
     }

@@ -3,7 +3,6 @@ package io.isochron.testkit.sim;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.Turns;
-import java.lang.reflect.Constructor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -11,8 +10,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -30,7 +27,6 @@ public final class SimProcess implements Scheduler {
 
   private final SimWorld world;
   private final String name;
-  private final ThreadFactory threads;
   private final List<Runnable> onDeath = new ArrayList<>();
   private final List<Runnable> heldUp = new ArrayList<>();
   private final Map<Pool, Turns> limits = new EnumMap<>(Pool.class);
@@ -43,24 +39,6 @@ public final class SimProcess implements Scheduler {
   SimProcess(SimWorld world, String name) {
     this.world = world;
     this.name = name;
-    threads =
-        virtualThreadsOn(step -> world.schedule(world.delay(WAKE_UP), this, step))
-            .name(name)
-            .uncaughtExceptionHandler((_, cause) -> halt(cause))
-            .factory();
-  }
-
-  /** The JDK can run virtual threads on any executor, but offers that only to its own tests. */
-  private static Thread.Builder.OfVirtual virtualThreadsOn(Executor executor) {
-    try {
-      Constructor<?> builder =
-          Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder")
-              .getDeclaredConstructor(Executor.class);
-      builder.setAccessible(true);
-      return (Thread.Builder.OfVirtual) builder.newInstance(executor);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this JDK cannot run virtual threads on a given executor", e);
-    }
   }
 
   public String name() {
@@ -149,7 +127,11 @@ public final class SimProcess implements Scheduler {
   @Override
   public <T> CompletableFuture<T> spawn(Supplier<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    threads.newThread(() -> Futures.runInto(result, task, this::halt)).start();
+    SimThread.start(
+        step -> world.schedule(world.delay(WAKE_UP), this, step),
+        name,
+        (_, cause) -> halt(cause),
+        () -> Futures.runInto(result, task, this::halt));
     return result;
   }
 

@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 
 /** A ClickHouse on its HTTP port, with the user {@code isochron}. */
 public final class ClickHouseServer extends RealServer {
@@ -64,23 +63,14 @@ public final class ClickHouseServer extends RealServer {
 
   private List<String> embedded() throws IOException {
     Path node = Tools.find("node", "nodejs");
-    String npm = Tools.find("npm", "nodejs").toString();
-    Path home =
-        Tools.once(
-            "chdb",
-            into ->
-                Tools.run(
-                    folder,
-                    List.of(
-                        npm, "install", "--ignore-scripts", "--prefix", "" + into, "chdb@3.4.0"),
-                    Map.of("PATH", node.getParent() + ":" + System.getenv("PATH"))));
+    Path modules = Tools.nodeModules("chdb", "chdb@3.4.0");
     try (InputStream script = requireNonNull(getClass().getResourceAsStream("chdb-server.js"))) {
       Files.copy(script, folder.resolve("server.js"));
     }
     Files.writeString(folder.resolve("login"), "isochron:" + password);
     return List.of(
         "env",
-        "NODE_PATH=" + home.resolve("node_modules"),
+        "NODE_PATH=" + modules,
         "UV_THREADPOOL_SIZE=16",
         node.toString(),
         "server.js",

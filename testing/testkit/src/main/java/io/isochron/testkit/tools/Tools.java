@@ -70,6 +70,20 @@ public final class Tools {
     return environment(List.of("--no-deps"), condaPackage);
   }
 
+  /** The {@code node_modules} folder under {@code .tools} that has a package from npm. */
+  public static Path nodeModules(String name, String npmPackage) throws IOException {
+    Path node = find("node", "nodejs");
+    String npm = find("npm", "nodejs").toString();
+    return once(
+            name,
+            into ->
+                run(
+                    requireNonNull(into.getParent()),
+                    List.of(npm, "install", "--ignore-scripts", "--prefix", "" + into, npmPackage),
+                    Map.of("PATH", node.getParent() + ":" + System.getenv("PATH"))))
+        .resolve("node_modules");
+  }
+
   private static Path environment(List<String> options, String... condaPackages)
       throws IOException {
     String name = String.join("+", condaPackages);
