@@ -105,4 +105,26 @@ class ConversionsTest extends GatewayTest {
     one.run("RESTORE TABLE # TO DELTA " + loaded);
     assertThat(two.rows()).isEqualTo("1,a;2,b");
   }
+
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE #_sums ADD CHECK (a < b)",
+        "ALTER TABLE #_sums ADD CHECK (a < b) NOT VALID",
+        "ALTER TABLE #_sums ADD UNIQUE (a, b)",
+        "ALTER TABLE #_sums ADD PRIMARY KEY (a, b)",
+        "CREATE UNIQUE INDEX ON #_sums (a) WHERE b > 0",
+        "CREATE VIEW #_both AS SELECT a, b FROM #_sums",
+        "ALTER TABLE #_sums ADD FOREIGN KEY (a, b) REFERENCES #_pairs",
+        "ALTER TABLE #_sums ADD UNIQUE (a, b); ALTER TABLE #_pairs ADD FOREIGN KEY (a, b) REFERENCES #_sums (a, b)"
+      })
+  void whatGoesWithADroppedColumnDoesNotHoldUpAUsingThatReadsIt(String dependent) throws SQLException {
+    one.run("CREATE TABLE #_sums (a INT, b INT); CREATE TABLE #_pairs (a INT, b INT, PRIMARY KEY (a, b))");
+    one.run("INSERT INTO #_sums VALUES (1, 5), (3, 5); INSERT INTO #_pairs VALUES (1, 5), (3, 5)");
+    one.run(dependent);
+    one.run("ALTER TABLE #_sums DROP b CASCADE, ALTER a TYPE TEXT USING a % 2 + b");
+    assertThat(two.run("TABLE #_sums")).isEqualTo("6;6");
+  }
+
 }

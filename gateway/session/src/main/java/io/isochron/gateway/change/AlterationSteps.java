@@ -13,25 +13,33 @@ import java.util.Set;
  * statement. The changes of type are one step, and any other is a step by itself.
  */
 final class AlterationSteps {
+  /**
+   * Changes that are made together.
+   *
+   * @param onlyDependents for a DROP COLUMN, that the column itself stays until a USING has read it
+   */
+  record Step(List<Alteration> changes, boolean onlyDependents) {}
+
   private AlterationSteps() {}
 
   /** The changes come in the order of their passes. */
-  static List<List<Alteration>> of(List<Alteration> changes) {
+  static List<Step> of(List<Alteration> changes) {
     List<Alteration> ofTypes =
         changes.stream().filter(it -> it.pass() == Alteration.Pass.SET_TYPE).toList();
     Set<String> read = onlyRead(ofTypes);
-    List<List<Alteration>> steps = new ArrayList<>();
-    List<List<Alteration>> later = new ArrayList<>();
+    List<Step> steps = new ArrayList<>();
+    List<Step> later = new ArrayList<>();
     for (Alteration change : changes) {
       boolean isRead = change instanceof Alteration.DropColumn drop && read.contains(drop.column());
-      if (change.pass() == Alteration.Pass.DROP && !isRead) {
-        steps.add(List.of(change));
-      } else if (change.pass() != Alteration.Pass.SET_TYPE) {
-        later.add(List.of(change));
+      if (change.pass() == Alteration.Pass.DROP) {
+        steps.add(new Step(List.of(change), isRead));
+      }
+      if (isRead || change.pass() != Alteration.Pass.DROP && change.pass() != Alteration.Pass.SET_TYPE) {
+        later.add(new Step(List.of(change), false));
       }
     }
     if (!ofTypes.isEmpty()) {
-      steps.add(ofTypes);
+      steps.add(new Step(ofTypes, false));
     }
     steps.addAll(later);
     return steps;

@@ -1,5 +1,7 @@
 package io.isochron.gateway.change;
 
+import io.isochron.core.schema.Constraint;
+import io.isochron.catalog.state.View;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.ColumnChange;
@@ -58,7 +60,7 @@ public final class Alterations {
    */
   public static Result run(SessionState session, Statement.AlterTable statement, boolean last) {
     for (var rest = AlterationSteps.of(statement.alterations()).iterator(); rest.hasNext(); ) {
-      List<Alteration> next = rest.next();
+      AlterationSteps.Step next = rest.next();
       var _ =
           session.definitions().run(() -> run(session, statement, next), last && !rest.hasNext());
     }
@@ -66,8 +68,8 @@ public final class Alterations {
   }
 
   private static Result run(
-      SessionState session, Statement.AlterTable statement, List<Alteration> step) {
-    Alteration alteration = step.getFirst();
+      SessionState session, Statement.AlterTable statement, AlterationSteps.Step step) {
+    Alteration alteration = step.changes().getFirst();
     switch (alteration) {
       case Alteration.AddColumn _,
           Alteration.OfConstraints _,
@@ -110,8 +112,8 @@ public final class Alterations {
     }
   }
 
-  private void run(List<Alteration> step) {
-    switch (step.getFirst()) {
+  private void run(AlterationSteps.Step step) {
+    switch (step.changes().getFirst()) {
       case Alteration.OfConstraints(ConstraintAlteration change) ->
           new ConstraintDefinitions(HeldTable.take(session, table)).run(change);
       case Alteration.AddColumn(ColumnDefinition column, var constraints, boolean ifNotExists) -> {
@@ -121,7 +123,9 @@ public final class Alterations {
         }
       }
       case Alteration.DropColumn(String column, boolean ifExists, boolean cascade) -> {
-        if (!ifExists || has(column)) {
+        if (step.onlyDependents() && has(column)) {
+          dropDependents(ConstraintDefinitions.column(table, column), cascade);
+        } else if (!ifExists || has(column)) {
           drop(column, cascade);
         }
       }
@@ -135,7 +139,7 @@ public final class Alterations {
       case Alteration.SetType _ ->
           Retyping.setTypes(
               HeldTable.take(session, table),
-              step.stream().map(Alteration.SetType.class::cast).toList());
+              step.changes().stream().map(Alteration.SetType.class::cast).toList());
       case Alteration.SetNotNull(String column, boolean notNull) ->
           new Retyping(HeldTable.take(session, table), column).setNotNull(notNull);
       case Alteration.SetOwner(String owner) ->
@@ -170,6 +174,31 @@ public final class Alterations {
       ofTable = new Alterations(session, locked(), held.table());
     }
     ofTable.change(new ColumnChange.Drop(name, cascade));
+  }
+
+  /** Drops the views and constraints that would go with a column. */
+  private void dropDependents(Column column, boolean cascade) {
+    session.definitions().lockToDrop(List.of(table), view);
+    HeldTable held = HeldTable.take(session, table);
+    List<String> readers =
+        held.state().views().values().stream()
+            .filter(it -> it.uses(table, column))
+            .map(View::name)
+            .toList();
+    if (cascade && !readers.isEmpty()) {
+      held.submit(new Command.DropViews(readers, true));
+    }
+    // A foreign key may rest on an earlier constraint of its own table.
+    for (Constraint constraint : held.schema().constraints().reversed()) {
+      if (constraint.usedColumns().contains(column.id())
+          && !(constraint instanceof Constraint.PrimaryKey)
+          && held.schema().constraints().contains(constraint)) {
+        held.change(new ConstraintChange.Drop(constraint.name(), cascade));
+      }
+    }
+    if (table.schema().isKey(column)) {
+      Rebuild.dropKey(held, cascade);
+    }
   }
 
   private boolean has(String column) {
