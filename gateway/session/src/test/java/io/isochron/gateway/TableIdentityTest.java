@@ -162,4 +162,46 @@ class TableIdentityTest extends WithUsers {
     two.run("DROP TABLE # CASCADE PURGE");
     two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_then");
   }
+
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1 | $create; $copy; DROP TABLE #; $rename | SELECT 1",
+        "SELECT 1 | $create; $copy; DROP TABLE # PURGE; $rename | SELECT 1",
+        "$create | $copy; DROP TABLE #; $rename | SELECT 1",
+        "$create | $copy; ALTER TABLE # RENAME TO #_old; $rename | DROP TABLE #_old PURGE",
+        "SELECT 1 | ALTER TABLE # RENAME TO #_old; CREATE TABLE # AS TABLE #_old | SELECT 1"
+      })
+  void revertingARebuildByHandIsRefused(String beforeDuringAndAfter) throws SQLException {
+    String[] steps =
+        beforeDuringAndAfter
+            .replace("$create", "CREATE TABLE #_new (id INT PRIMARY KEY, name TEXT, n BIGINT)")
+            .replace("$copy", "INSERT INTO #_new SELECT * FROM #")
+            .replace("$rename", "ALTER TABLE #_new RENAME TO #")
+            .split("\\|", -1);
+    one.run(steps[0]);
+    long migration = one.commit(steps[1]);
+    one.run(steps[2]);
+    two.refuses(SqlState.UNDEFINED_TABLE, "REVERT DELTA " + migration);
+    assertThat(two.rows()).isEqualTo("1,a,10;2,b,20");
+  }
+
+  @Test
+  void aLoadIntoANameThatWasFreeIsReverted() throws SQLException {
+    one.run("DROP TABLE # PURGE");
+    two.run("REVERT DELTA " + one.commit("CREATE TABLE # AS SELECT 1 AS id"));
+    assertThat(two.rows()).isEmpty();
+  }
+
+  @Test
+  void aChangeIsRevertedThoughItsDeltaSwappedTheNamesOfOtherTables() throws SQLException {
+    one.run("CREATE TABLE #_a AS SELECT 1 AS id; CREATE TABLE #_b AS SELECT 2 AS id");
+    long swapped =
+        one.commit(
+            "DELETE FROM #; ALTER TABLE #_a RENAME TO #_c; ALTER TABLE #_b RENAME TO #_a; ALTER TABLE #_c RENAME TO #_b");
+    two.run("REVERT DELTA " + swapped);
+    assertThat(two.run("SELECT (SELECT count(*) FROM #), (TABLE #_a), (TABLE #_b)")).isEqualTo("2,2,1");
+  }
+
 }

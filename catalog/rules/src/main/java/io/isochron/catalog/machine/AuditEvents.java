@@ -46,7 +46,7 @@ final class AuditEvents {
           case Command.ChangeConstraints it ->
               one("alter_table", table(before, it.table()), Constraints.words(it.change()));
           case Command.RenameTable it ->
-              one("alter_table", it.name(), "rename from " + table(before, it.table()));
+              Stream.of(AuditEvent.ofRenamedTable(table(before, it.table()), it.name()));
           case Command.ChangeType it -> Stream.of(EnumTypes.action(it));
           case Command.RebuildTable it ->
               one(

@@ -33,4 +33,14 @@ public record AuditEvent(String kind, String object, String detail) {
       throw new LinkageError("every JDK has SHA-256", e);
     }
   }
+
+  public static AuditEvent ofRenamedTable(String from, String to) {
+    return of("alter_table", to, "rename from " + from);
+  }
+
+  /** Whether it is that a table of this name was dropped or renamed. */
+  public boolean freesNameOfTable(String name) {
+    return equals(ofRenamedTable(name, object))
+        || object.equals(name) && (kind.equals("drop_table") || kind.equals("purge_table"));
+  }
 }

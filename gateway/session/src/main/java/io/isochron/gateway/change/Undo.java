@@ -112,11 +112,12 @@ public final class Undo {
   public static Result revert(SessionState session, Statement.Revert statement) {
     Undo undo = new Undo(session);
     long delta = statement.delta();
-    List<Table> tables = undo.changedBy(delta);
+    DeltaRecord write = undo.revertible(delta);
+    List<Table> tables = undo.changedBy(write);
     HistoryHolds.Held history = session.cluster().reads().holdHistory(tables.stream());
     try {
       session.transaction().lock(tables.stream().map(Table::id).toList(), session.settings());
-      tables.forEach(table -> undo.stage(table, undo.state.gaps().before(delta, 1), delta));
+      tables.forEach(table -> undo.stageRevert(table, write));
       undo.finish(
           "revert_delta",
           tables.stream().map(Table::name).collect(Collectors.joining(",")),
@@ -133,7 +134,7 @@ public final class Undo {
     session.transaction().describe(AuditEvent.of(kind, object, detail), session.settings());
   }
 
-  private List<Table> changedBy(long delta) {
+  private DeltaRecord revertible(long delta) {
     snapshot.committed().requireCommitted(delta);
     if (delta == 0) {
       throw SqlState.INVALID_PARAMETER.error("delta 0 is no write; the first is 1");
@@ -156,6 +157,11 @@ public final class Undo {
           "delta %d created, altered or dropped \"%s\"; only changes to rows can be reverted"
               .formatted(delta, write.tables().getFirst()));
     }
+    return write;
+  }
+
+  private List<Table> changedBy(DeltaRecord write) {
+    long delta = write.delta();
     // A delta that also defined tables may have dropped some, and created those that it filled.
     List<Table> tables =
         write.tables().stream()
@@ -198,6 +204,16 @@ public final class Undo {
    */
   private long stage(Table table, long after, long through) {
     return write(table, writer -> stage(writer, after, through));
+  }
+
+  /** The rows that a table's name had before the delta must be its own, or they would be lost. */
+  private void stageRevert(Table table, DeltaRecord write) {
+    long before = state.gaps().before(write.delta(), 1);
+    if (stage(table, before, write.delta()) > 0 && new Takeovers(session, state, write).include(table)) {
+      throw SqlState.UNDEFINED_TABLE.error(
+          "delta %d put another table in the place of \"%s\", so it cannot be reverted; copy the earlier rows with INSERT ... SELECT ... FOR SYSTEM_TIME AS OF DELTA %d"
+              .formatted(write.delta(), table.nameAt(write.delta()), before));
+    }
   }
 
   private long stageAcross(LogicalTable table, long delta) {
