@@ -1,6 +1,7 @@
 package io.isochron.catalog;
 
 import io.isochron.catalog.state.Age;
+import io.isochron.catalog.state.LogicalTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,8 @@ public sealed interface ConsumerChange {
    * @param tables none for the whole cluster
    * @param after the delta that it has already; null to begin with all that is retained
    */
-  record Create(List<Integer> tables, @Nullable Long after, Age maxLag) implements ConsumerChange {
+  record Create(List<LogicalTable.Id> tables, @Nullable Long after, Age maxLag)
+      implements ConsumerChange {
     public static Create ofCluster(long after, Age maxLag) {
       return new Create(List.of(), after, maxLag);
     }

@@ -106,7 +106,6 @@ class ConversionsTest extends GatewayTest {
     assertThat(two.rows()).isEqualTo("1,a;2,b");
   }
 
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -119,12 +118,13 @@ class ConversionsTest extends GatewayTest {
         "ALTER TABLE #_sums ADD FOREIGN KEY (a, b) REFERENCES #_pairs",
         "ALTER TABLE #_sums ADD UNIQUE (a, b); ALTER TABLE #_pairs ADD FOREIGN KEY (a, b) REFERENCES #_sums (a, b)"
       })
-  void whatGoesWithADroppedColumnDoesNotHoldUpAUsingThatReadsIt(String dependent) throws SQLException {
-    one.run("CREATE TABLE #_sums (a INT, b INT); CREATE TABLE #_pairs (a INT, b INT, PRIMARY KEY (a, b))");
+  void whatGoesWithADroppedColumnDoesNotHoldUpAUsingThatReadsIt(String dependent)
+      throws SQLException {
+    one.run(
+        "CREATE TABLE #_sums (a INT, b INT); CREATE TABLE #_pairs (a INT, b INT, PRIMARY KEY (a, b))");
     one.run("INSERT INTO #_sums VALUES (1, 5), (3, 5); INSERT INTO #_pairs VALUES (1, 5), (3, 5)");
     one.run(dependent);
     one.run("ALTER TABLE #_sums DROP b CASCADE, ALTER a TYPE TEXT USING a % 2 + b");
     assertThat(two.run("TABLE #_sums")).isEqualTo("6;6");
   }
-
 }

@@ -163,7 +163,6 @@ class TableIdentityTest extends WithUsers {
     two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_then");
   }
 
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -201,7 +200,7 @@ class TableIdentityTest extends WithUsers {
         one.commit(
             "DELETE FROM #; ALTER TABLE #_a RENAME TO #_c; ALTER TABLE #_b RENAME TO #_a; ALTER TABLE #_c RENAME TO #_b");
     two.run("REVERT DELTA " + swapped);
-    assertThat(two.run("SELECT (SELECT count(*) FROM #), (TABLE #_a), (TABLE #_b)")).isEqualTo("2,2,1");
+    assertThat(two.run("SELECT (SELECT count(*) FROM #), (TABLE #_a), (TABLE #_b)"))
+        .isEqualTo("2,2,1");
   }
-
 }

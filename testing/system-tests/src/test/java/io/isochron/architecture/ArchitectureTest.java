@@ -9,6 +9,9 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.isochron.catalog.state.LogicalTable;
+import io.isochron.catalog.state.Origin;
+import io.isochron.catalog.state.Table;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.time.Instant;
@@ -124,6 +127,24 @@ class ArchitectureTest {
         .should()
         .onlyHaveDependentClassesThat()
         .resideInAnyPackage(packages("engine." + storage + " " + users))
+        .check(CODE);
+  }
+
+  @Test
+  void onlyALogicalTableJoinsItsGenerations() {
+    noClasses()
+        .that()
+        .doNotBelongToAnyOf(LogicalTable.class, Table.class)
+        .should()
+        .callMethod(Origin.class, "predecessor")
+        .check(CODE);
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(packages("catalog.state catalog.machine"))
+        .should()
+        .callMethod(LogicalTable.Id.class, "first")
+        .orShould()
+        .callConstructor(LogicalTable.Id.class, int.class)
         .check(CODE);
   }
 

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.core.bytes.Since;
+import io.isochron.core.bytes.StandsFor;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -43,6 +45,14 @@ final class Declarations {
               .collect(joining(", ", "<", ">"));
     }
     Class<?> plain = (Class<?>) type;
+    StandsFor wrapped = plain.getAnnotation(StandsFor.class);
+    if (wrapped != null) {
+      assertThat(plain.getRecordComponents())
+          .singleElement()
+          .matches(
+              it -> MethodType.methodType(it.getType()).wrap().returnType() == wrapped.value());
+      return name(wrapped.value());
+    }
     if (!plain.getName().startsWith(PREFIX)) {
       return plain.getSimpleName();
     }

@@ -8,6 +8,7 @@ import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaGaps;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
@@ -46,8 +47,7 @@ final class Consumers {
       case ConsumerChange.Drop() -> {
         NamedConsumer consumer = draft.before.consumer(name);
         // It holds back their tables' history, so their owners may drop it too.
-        if (consumer.tables().stream()
-            .noneMatch(id -> rights.has(Right.OWNER, Securable.table(id)))) {
+        if (consumer.tables().stream().noneMatch(id -> owns(rights, id))) {
           var _ = own(draft, rights, name);
         }
         draft.consumers = draft.consumers.minus(name);
@@ -58,12 +58,12 @@ final class Consumers {
 
   private static void create(
       Draft draft, Rights rights, String name, ConsumerChange.Create create) {
-    List<Integer> ids = create.tables().stream().distinct().toList();
+    List<LogicalTable.Id> ids = create.tables().stream().distinct().toList();
     if (ids.isEmpty()) {
       rights.requireSuperuser("follow the whole cluster");
     }
-    ids.forEach(id -> rights.require(Right.SELECT, draft.table(id)));
-    if (ids.stream().anyMatch(id -> Namespace.isTemporary(draft.table(id).name()))) {
+    ids.forEach(id -> rights.require(Right.SELECT, draft.table(id.first())));
+    if (ids.stream().anyMatch(id -> Namespace.isTemporary(draft.table(id.first()).name()))) {
       throw SqlState.NOT_SUPPORTED.error("a temporary table cannot be followed");
     }
     if (draft.consumers.containsKey(name)) {
@@ -103,12 +103,15 @@ final class Consumers {
   private static void requireLagPermitted(Draft draft, Rights rights, NamedConsumer consumer) {
     Instant usual = NamedConsumer.USUAL_MAX_LAG.before(draft.stamp).orElseThrow();
     if (consumer.maxLag().before(draft.stamp).orElse(Instant.MIN).isBefore(usual)
-        && !consumer.tables().stream()
-            .allMatch(id -> rights.has(Right.OWNER, Securable.table(id)))) {
+        && !consumer.tables().stream().allMatch(id -> owns(rights, id))) {
       throw SqlState.NOT_PERMITTED.error(
           "permission denied; on another user's table, max_lag must be a time of at most "
               + NamedConsumer.USUAL_MAX_LAG);
     }
+  }
+
+  private static boolean owns(Rights rights, LogicalTable.Id table) {
+    return rights.has(Right.OWNER, Securable.table(table.first()));
   }
 
   private static NamedConsumer own(Draft draft, Rights rights, String name) {

@@ -55,9 +55,7 @@ final class Rebuilds {
                 .map(Column::id)
                 .orElse(column);
     List<Index> indexes = old.indexes().stream().map(it -> it.withColumns(renumbered)).toList();
-    // A table that this same write has made leaves nothing behind.
-    int predecessor = old.createdAt() == delta ? old.origin().predecessor() : old.id();
-    draft.put(draft.table(id).succeeding(predecessor).withIndexes(indexes).withColumns(columns));
+    draft.put(draft.table(id).succeeding(old).withIndexes(indexes).withColumns(columns));
     Ownership.put(draft, Securable.table(id), draft.access.on(Securable.table(old.id())));
     Dependents.move(draft, old.id(), id, renumbered);
     IntPredicate lasts =

@@ -7,6 +7,7 @@ import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.airlift.compress.v3.zstd.ZstdInputStream;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Edits;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.Shard;
@@ -91,9 +92,7 @@ public record Redefinition(
 
   /** Those that a table had, or else the one that it was rebuilt from; none if it is new. */
   static List<String> formerEngines(CatalogState before, Table table) {
-    Table old =
-        before.tables().getOrDefault(table.id(), before.tables().get(table.origin().predecessor()));
-    return old == null ? List.of() : old.copies();
+    return LogicalTable.formerly(table, before.tables()).map(Table::copies).orElse(List.of());
   }
 
   /**

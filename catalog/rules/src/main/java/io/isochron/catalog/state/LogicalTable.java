@@ -1,6 +1,7 @@
 package io.isochron.catalog.state;
 
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.bytes.StandsFor;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import java.util.ArrayDeque;
@@ -23,15 +24,21 @@ import org.jspecify.annotations.Nullable;
  */
 public record LogicalTable(List<Table> generations) {
   /**
-   * The same through every rebuild and rename.
+   * The same through every rebuild and rename. A plain {@code int} is always a generation's id.
    *
    * @param first the id of the table's first generation
    */
+  @StandsFor(Integer.class)
   public record Id(int first) {}
+
+  /** The table that has an id, unless it is purged. */
+  public static Optional<LogicalTable> withId(CatalogState state, Id id) {
+    return ofGeneration(state, id.first);
+  }
 
   /** A consumer's tables, less any that have been purged. */
   public static Stream<LogicalTable> followedBy(CatalogState state, NamedConsumer consumer) {
-    return consumer.tables().stream().flatMap(first -> ofGeneration(state, first).stream());
+    return consumer.tables().stream().flatMap(id -> withId(state, id).stream());
   }
 
   /** The table that has a generation with this id, unless it is purged. */
@@ -80,6 +87,12 @@ public record LogicalTable(List<Table> generations) {
             .orElse(null);
   }
 
+  /** The generation of an earlier state that one is, or else that it was rebuilt from. */
+  public static Optional<Table> formerly(Table generation, Map<Integer, Table> earlier) {
+    return Optional.ofNullable(
+        earlier.getOrDefault(generation.id(), earlier.get(generation.origin().predecessor())));
+  }
+
   /** Whether a generation has been ended by a rebuild, and not by a drop. */
   public static boolean isSuperseded(Table generation, Map<Integer, Table> all) {
     return successor(generation, all) != null;
@@ -106,6 +119,16 @@ public record LogicalTable(List<Table> generations) {
   /** Today's, or the one under which it was dropped. */
   public String name() {
     return latest().name();
+  }
+
+  /** Its name at a delta; its last one if it did not exist then. */
+  public String nameAt(long delta) {
+    return at(delta).map(it -> it.nameAt(delta)).orElse(name());
+  }
+
+  /** Every name that it has had. */
+  public Set<String> names() {
+    return generations.stream().flatMap(Table::names).collect(Collectors.toSet());
   }
 
   public long createdAt() {

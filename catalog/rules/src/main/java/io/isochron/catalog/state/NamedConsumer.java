@@ -9,14 +9,14 @@ import java.util.Optional;
 /**
  * How far a reader of changes has come. Retention keeps what it has yet to read, up to a bound.
  *
- * @param tables the ids of those that it follows, through any rebuild; none for the whole cluster
+ * @param tables those that it follows; none for the whole cluster
  * @param delta it has every change up to this one
  * @param snapshotAt the delta whose rows it gets whole before any change, or 0
  * @param maxLag it keeps no delta that is older than this
  */
 public record NamedConsumer(
     String name,
-    List<Integer> tables,
+    List<LogicalTable.Id> tables,
     long delta,
     long snapshotAt,
     Age maxLag,
@@ -47,7 +47,7 @@ public record NamedConsumer(
   }
 
   public boolean follows(CatalogState state, Table table) {
-    return isOfCluster() || tables.contains(LogicalTable.idOf(table, state.tables()).first());
+    return isOfCluster() || tables.contains(LogicalTable.idOf(table, state.tables()));
   }
 
   /** Whether it would miss changes if a table's deltas before {@code floor} went. */

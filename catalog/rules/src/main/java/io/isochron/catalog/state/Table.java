@@ -167,6 +167,13 @@ public record Table(
     return name;
   }
 
+  /** Each name that it has had. */
+  public Stream<String> names() {
+    return Stream.concat(
+            Stream.of(name), origin.formerNames().stream().map(Origin.FormerName::name))
+        .distinct();
+  }
+
   public Schema schemaAt(long delta) {
     return columnsAt(delta).schema();
   }
@@ -352,7 +359,9 @@ public record Table(
         before);
   }
 
-  public Table succeeding(int predecessor) {
+  /** As the next generation after another. One that the same delta made leaves nothing behind. */
+  public Table succeeding(Table old) {
+    int predecessor = old.createdAt() == createdAt() ? old.origin.predecessor() : old.id;
     return new Table(
         id,
         name,

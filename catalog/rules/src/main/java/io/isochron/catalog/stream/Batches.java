@@ -8,7 +8,6 @@ import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Edits;
 import io.isochron.catalog.state.Namespace;
-import io.isochron.catalog.state.Origin;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.Table;
@@ -59,11 +58,7 @@ public final class Batches {
   }
 
   private void index(Table table) {
-    Stream.concat(
-            Stream.of(table.name()),
-            table.origin().formerNames().stream().map(Origin.FormerName::name))
-        .distinct()
-        .forEach(name -> named.computeIfAbsent(name, _ -> new ArrayList<>()).add(table));
+    table.names().forEach(name -> named.computeIfAbsent(name, _ -> new ArrayList<>()).add(table));
   }
 
   private static int endOfBatch(List<Commit> commits, int first) {

@@ -34,7 +34,8 @@ final class AlterationSteps {
       if (change.pass() == Alteration.Pass.DROP) {
         steps.add(new Step(List.of(change), isRead));
       }
-      if (isRead || change.pass() != Alteration.Pass.DROP && change.pass() != Alteration.Pass.SET_TYPE) {
+      if (isRead
+          || change.pass() != Alteration.Pass.DROP && change.pass() != Alteration.Pass.SET_TYPE) {
         later.add(new Step(List.of(change), false));
       }
     }

@@ -1,7 +1,5 @@
 package io.isochron.gateway.change;
 
-import io.isochron.core.schema.Constraint;
-import io.isochron.catalog.state.View;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.ColumnChange;
@@ -13,6 +11,7 @@ import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.write.StagedRows;
 import io.isochron.core.batch.BatchCursor;
@@ -21,6 +20,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Constraint;
 import io.isochron.engine.Scan;
 import io.isochron.gateway.read.OverlaidTable;
 import io.isochron.gateway.read.ReadRules;

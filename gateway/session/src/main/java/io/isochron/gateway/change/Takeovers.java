@@ -49,6 +49,9 @@ record Takeovers(SessionState session, CatalogState state, DeltaRecord write) {
   }
 
   private List<EventRecord> eventsAfter(long number) {
-    return session.cluster().catalog().events(number, session.cluster().deadline(session.settings()));
+    return session
+        .cluster()
+        .catalog()
+        .events(number, session.cluster().deadline(session.settings()));
   }
 }

@@ -209,7 +209,8 @@ public final class Undo {
   /** The rows that a table's name had before the delta must be its own, or they would be lost. */
   private void stageRevert(Table table, DeltaRecord write) {
     long before = state.gaps().before(write.delta(), 1);
-    if (stage(table, before, write.delta()) > 0 && new Takeovers(session, state, write).include(table)) {
+    if (stage(table, before, write.delta()) > 0
+        && new Takeovers(session, state, write).include(table)) {
       throw SqlState.UNDEFINED_TABLE.error(
           "delta %d put another table in the place of \"%s\", so it cannot be reverted; copy the earlier rows with INSERT ... SELECT ... FOR SYSTEM_TIME AS OF DELTA %d"
               .formatted(write.delta(), table.nameAt(write.delta()), before));

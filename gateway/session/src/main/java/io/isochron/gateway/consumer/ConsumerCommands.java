@@ -50,7 +50,7 @@ public final class ConsumerCommands {
           new ConsumerChange.Create(
               create.tables().stream()
                   .map(name -> ReadRules.latest(state, session.searchPath(), name))
-                  .map(table -> LogicalTable.of(state, table).id().first())
+                  .map(table -> LogicalTable.of(state, table).id())
                   .toList(),
               create.after(),
               create.maxLag() == null ? NamedConsumer.USUAL_MAX_LAG : Age.parse(create.maxLag()));

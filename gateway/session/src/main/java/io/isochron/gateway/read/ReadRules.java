@@ -53,16 +53,8 @@ public final class ReadRules {
   /** The latest generation of each dropped table that had a stored name at any delta. */
   public static Stream<Table> droppedOnceNamed(CatalogState state, String name) {
     return LogicalTable.among(state.tables())
-        .filter(
-            table ->
-                !table.isLiving()
-                    && table.generations().stream().anyMatch(it -> hasHadName(it, name)))
+        .filter(table -> !table.isLiving() && table.names().contains(name))
         .map(LogicalTable::latest);
-  }
-
-  private static boolean hasHadName(Table table, String name) {
-    return table.name().equals(name)
-        || table.origin().formerNames().stream().anyMatch(it -> it.name().equals(name));
   }
 
   static IsochronException isView(TableName name) {

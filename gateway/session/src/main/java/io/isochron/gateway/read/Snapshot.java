@@ -400,19 +400,21 @@ public final class Snapshot implements Tables {
   }
 
   /** The generation of a view's table that holds a delta, or else the statement's. */
-  private Table incarnation(int id, @Nullable Long at) {
+  private Table generation(int id, @Nullable Long at) {
     LogicalTable table = LogicalTable.ofGeneration(state(), id).orElseThrow();
-    return table.superseded().isEmpty() || at == null && readsAltered(table.name())
-        ? table.latest()
-        : table.at(at == null ? delta() : at).orElse(table.latest());
+    return table.at(deltaThatCounts(table, at)).orElse(table.latest());
   }
 
   /** What such a table is called at a delta, or else at the statement's. */
   private String nameOf(int id, @Nullable Long at) {
-    Table table = incarnation(id, at);
-    return table.origin().formerNames().isEmpty() || at == null && readsAltered(table.name())
-        ? table.name()
-        : table.nameAt(at == null ? delta() : at);
+    LogicalTable table = LogicalTable.ofGeneration(state(), id).orElseThrow();
+    return table.nameAt(deltaThatCounts(table, at));
+  }
+
+  /** The statement's delta is not fixed for a table that is the same at all of them. */
+  private long deltaThatCounts(LogicalTable table, @Nullable Long at) {
+    boolean isAsMade = table.superseded().isEmpty() && table.names().size() == 1;
+    return at != null ? at : isAsMade || readsAltered(table.name()) ? Long.MAX_VALUE : delta();
   }
 
   /** The user's view whose query holds a reference, if one does. */
@@ -449,7 +451,7 @@ public final class Snapshot implements Tables {
     boolean same =
         reference.isLatest() || holder.materialized()
             ? holder.tables().values().stream()
-                .anyMatch(id -> incarnation(id, namedDelta(reference)).id() == span.table.id())
+                .anyMatch(id -> generation(id, namedDelta(reference)).id() == span.table.id())
             : holder.zone() == null || holder.pastTables().contains(span.table.id());
     if (!same) {
       throw SqlState.UNDEFINED_TABLE.error(
@@ -599,7 +601,7 @@ public final class Snapshot implements Tables {
                 seen.put(
                     nameOf(id, at),
                     new Stored(
-                        incarnation(id, at).id(),
+                        generation(id, at).id(),
                         name,
                         view.schemaOf(requireNonNull(state().tables().get(id))))));
     view.views()
