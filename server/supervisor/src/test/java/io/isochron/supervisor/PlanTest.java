@@ -236,9 +236,6 @@ class PlanTest {
               model.nodes.values().stream().mapToLong(loads::bytes).max().orElseThrow() / mean;
           double moved = (double) model.movedBytes / model.totalBytes();
           double least = Math.abs(after - before) / (double) Math.max(before, after);
-          System.out.printf(
-              "%d to %d: heaviest %.3f of the mean, moved %.3f, least %.3f%n",
-              before, after, heaviest, moved, least);
           assertThat(heaviest).isLessThan(1.1);
           assertThat(moved).isLessThanOrEqualTo(least * 1.5);
           assertThat(model.holders())
