@@ -6,4 +6,4 @@
 
 **Fix.** It goes over the connection that is marked as another cluster's. The new standby gets its former version back.
 
-**Test.** No test in the suite shows it, since it takes two releases at once.
+**Test.** `SiteCommandsTest.aStandbyOfAHigherVersionSendsItsPrimaryNothingInItsOwnFormat`. Only requests are in the oldest format: replies lose nothing.

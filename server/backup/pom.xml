@@ -26,5 +26,15 @@
       <groupId>io.isochron</groupId>
       <artifactId>isochron-host</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-memory-catalog</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

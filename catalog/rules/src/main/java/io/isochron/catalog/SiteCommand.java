@@ -1,5 +1,6 @@
 package io.isochron.catalog;
 
+import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.stream.Commit;
@@ -7,6 +8,7 @@ import io.isochron.catalog.stream.StreamRecord;
 import io.isochron.core.bytes.Since;
 import io.isochron.core.error.Failure;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /** What a cluster's catalog is told about following another cluster, and about ceasing to. */
@@ -19,8 +21,13 @@ public sealed interface SiteCommand {
    * unless the cluster stands at {@code from}.
    *
    * @param purged as in a {@link StreamRecord.Begin}
+   * @param counters those of the sequences that have moved, past any number in these rows
    */
-  record Replay(StreamPosition from, List<Carried> commits, List<Integer> purged)
+  record Replay(
+      StreamPosition from,
+      List<Carried> commits,
+      List<Integer> purged,
+      @Since(4) Map<Integer, Sequences.Counter> counters)
       implements SiteCommand {}
 
   /** Opens a write in which to stage a commit's rows, and places the tables that it creates. */
@@ -29,7 +36,11 @@ public sealed interface SiteCommand {
 
   /** Replays the commit whose rows such a write has staged. */
   record CommitReplay(
-      StreamPosition from, Commit commit, List<Integer> purged, Command.Commit staged)
+      StreamPosition from,
+      Commit commit,
+      List<Integer> purged,
+      Command.Commit staged,
+      @Since(4) Map<Integer, Sequences.Counter> counters)
       implements SiteCommand {}
 
   record ReplayCheckpoint(StreamRecord.Checkpoint checkpoint) implements SiteCommand {}

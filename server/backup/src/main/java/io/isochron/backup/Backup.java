@@ -46,6 +46,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -69,6 +70,7 @@ public final class Backup {
   private final RetryingCalls calls;
   private final BackupLocation place;
   private final CatalogState state;
+  private final long serial;
   private final Map<Integer, Long> floors = new ConcurrentHashMap<>();
   private final Map<Span, List<ColdFile>> files = new ConcurrentHashMap<>();
 
@@ -90,11 +92,13 @@ public final class Backup {
       RetryingCalls calls,
       BackupLocation place,
       CatalogState state,
+      long serial,
       CatalogState now,
       String suffix) {
     this.calls = calls.about(now);
     this.place = place;
     this.state = state;
+    this.serial = serial;
     this.now = now;
     this.suffix = suffix;
     receipts = new Receipts(place, calls.operator().scheduler());
@@ -112,11 +116,11 @@ public final class Backup {
   }
 
   public static Contents take(Operator operator, BackupLocation place) {
-    return take(operator, place, _ -> {});
+    return take(operator, place, (_, _) -> {});
   }
 
   private static Contents take(
-      Operator operator, BackupLocation place, Consumer<CatalogState> onBegun) {
+      Operator operator, BackupLocation place, ObjLongConsumer<CatalogState> onBegun) {
     RetryingCalls calls = new RetryingCalls(operator);
     for (int tries = 1; ; tries++) {
       CatalogState state = latest(calls);
@@ -131,9 +135,9 @@ public final class Backup {
       }
       try (pin) {
         place.claim();
-        Backup backup = new Backup(calls, place, state, state, "");
+        Backup backup = new Backup(calls, place, state, pin.serial(), state, "");
         backup.begin();
-        onBegun.accept(state);
+        onBegun.accept(state, pin.serial());
         return backup.run();
       }
     }
@@ -147,14 +151,16 @@ public final class Backup {
   public static Contents resume(
       ConfigFile cluster, BackupLocation place, Consumer<String> listener) {
     try (Operator operator = new Operator(cluster, listener)) {
-      return resume(operator, place, _ -> {});
+      return resume(operator, place, (_, _) -> {});
     }
   }
 
   /**
-   * Tells {@code onBegun} the backup's state before anything is copied, while its delta is pinned.
+   * Tells {@code onBegun} the backup's state and serial before anything is copied, while its delta
+   * is pinned.
    */
-  static Contents resume(Operator operator, BackupLocation place, Consumer<CatalogState> onBegun) {
+  static Contents resume(
+      Operator operator, BackupLocation place, ObjLongConsumer<CatalogState> onBegun) {
     boolean isSealed = place.isSealed();
     Receipts.Start start = isSealed ? null : place.start().orElse(null);
     if (!isSealed && start == null) {
@@ -172,7 +178,7 @@ public final class Backup {
     CatalogState state = start.state();
     requireSameCluster(state, now);
     String suffix = randomSuffix(operator.scheduler());
-    Backup backup = new Backup(calls, place, state, now, suffix);
+    Backup backup = new Backup(calls, place, state, start.serial(), now, suffix);
     // A recovery, or a copy of the cluster, may have given the same number to another delta.
     if (!now.lineage().recoveries().equals(state.lineage().recoveries())
         || !now.recoveries().equals(state.recoveries())
@@ -183,7 +189,7 @@ public final class Backup {
     }
     copied(state).forEach(backup::requireRetained);
     try (var _ = Pin.again(operator, state)) {
-      onBegun.accept(state);
+      onBegun.accept(state, start.serial());
       return backup.run();
     }
   }
@@ -193,7 +199,7 @@ public final class Backup {
   }
 
   private void begin() {
-    Receipts.Start start = new Receipts.Start(state, lastDelta());
+    Receipts.Start start = new Receipts.Start(state, lastDelta(), serial);
     inTurn(
         run -> {
           place.claim();
@@ -301,7 +307,8 @@ public final class Backup {
     Map<Integer, Contents.Versions> tables = new TreeMap<>();
     state.tables().forEach((id, table) -> tables.put(id, versions(table)));
     Contents contents =
-        new Contents(state, List.copyOf(deltas.values()), tables, List.copyOf(events.values()));
+        new Contents(
+            state, List.copyOf(deltas.values()), tables, List.copyOf(events.values()), serial);
     try {
       readBack(calls.operator(), place, contents);
     } catch (IsochronException e) {

@@ -67,7 +67,7 @@ public final class BackupLocation {
   /** The files of which each run writes its own. */
   private static final Pattern OF_A_RUN =
       Pattern.compile(
-          "t\\d+_\\w+\\.(parquet|list).*|(deltas|events)-\\d+(_\\p{XDigit}{8})?(\\.part)?");
+          "t\\d+_\\w+\\.(parquet|list).*|(deltas|events)-\\d+(_\\p{XDigit}{8})?(\\.part)?|(start|receipts|proposal).*\\.part");
 
   /** How long a bucket may be away. */
   private static final Duration OUTAGE = Duration.ofMinutes(5);

@@ -3,18 +3,24 @@ package io.isochron.backup;
 import io.isochron.backup.IncrementFile.Offset;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.stream.StreamRecord.Checkpoint;
+import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A whole backup and the increments that follow it. Two runs may have gone on from one offset, at
@@ -25,16 +31,30 @@ final class Chain {
   private static final String FOLDER = "chain-";
   private static final Pattern IN_FOLDER = Pattern.compile(FOLDER + "([1-9]\\d{0,8})(/.*)?");
 
+  private static final String REACHED = "reached-";
+  private static final Pattern MARK =
+      Pattern.compile(REACHED + Offset.FORM + "_\\p{XDigit}{8}(?<part>\\.part)?");
+
   private final BackupLocation place;
   private final Contents base;
 
   /** In the order of their ends, and without those that have proved to be damaged. */
   private final List<IncrementFile> increments;
 
+  /** How far runs have got, which shows if the last increments are lost. */
+  private final Offset marked;
+
   /** Throws {@code DAMAGED} unless the whole backup is finished. */
   Chain(BackupLocation place) {
     this.place = place;
     base = place.contents();
+    // Before the increments are listed, since a mark is written after its increment.
+    marked =
+        marks()
+            .filter(it -> it.group("part") == null)
+            .map(it -> Offset.of(it, 1))
+            .max(Comparator.naturalOrder())
+            .orElse(Offset.of(start()));
     increments = new ArrayList<>(incrementsIn(place));
   }
 
@@ -66,6 +86,51 @@ final class Chain {
         .toList();
   }
 
+  /** The cluster whose chain a place has, unless every file that would say so is damaged. */
+  static Optional<UUID> clusterOf(BackupLocation place) {
+    return unlessDamaged(() -> place.contents().state().clusterId())
+        .or(
+            () ->
+                incrementsIn(place).stream()
+                    .flatMap(
+                        it ->
+                            unlessDamaged(() -> place.increment(it.blob()).from().cluster())
+                                .stream())
+                    .findFirst());
+  }
+
+  private static Optional<UUID> unlessDamaged(Supplier<UUID> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (IsochronException e) {
+      if (e.state() != SqlState.DAMAGED) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private Stream<Matcher> marks() {
+    return place.names(REACHED).stream().map(MARK::matcher).filter(Matcher::matches);
+  }
+
+  /**
+   * Marks the end of an increment. Its revision is left out, since no later run may get to that.
+   */
+  void noteReached(Offset end, String run) {
+    Offset offset = new Offset(end.delta(), end.event(), 0);
+    if (offset.compareTo(marked) > 0) {
+      place.put(REACHED + offset + run, Bytes.EMPTY);
+    }
+  }
+
+  /** Deletes the marks that a later one had passed when this chain was opened. */
+  void deleteOldMarks() {
+    marks()
+        .filter(it -> Offset.of(it, 1).compareTo(marked) < 0)
+        .forEach(it -> place.delete(it.group()));
+  }
+
   BackupLocation place() {
     return place;
   }
@@ -78,9 +143,19 @@ final class Chain {
     return StreamPosition.of(base.state());
   }
 
-  /** The furthest that any increment goes, whether or not a way leads to it. */
+  /** The furthest that any increment has gone, whether or not a way leads to it. */
   Offset end() {
-    return increments.isEmpty() ? Offset.of(start()) : increments.getLast().to();
+    return increments.isEmpty()
+        ? marked
+        : Collections.max(List.of(marked, increments.getLast().to()));
+  }
+
+  boolean reachesItsEnd() {
+    return endOf(wayTo(_ -> false)).equals(end());
+  }
+
+  Offset endOf(List<IncrementFile> way) {
+    return way.isEmpty() ? Offset.of(start()) : way.getLast().to();
   }
 
   /** In words. */

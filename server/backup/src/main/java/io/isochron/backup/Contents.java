@@ -17,12 +17,14 @@ import java.util.stream.Stream;
  * @param state the catalog's at the backup's delta
  * @param deltas the files of {@code sys.deltas}, in order
  * @param events those of {@code sys.events}
+ * @param serial the index of the entry that began this backup and no other; 0 before version 4
  */
 public record Contents(
     CatalogState state,
     List<Blob> deltas,
     Map<Integer, Versions> tables,
-    @Since(2) List<Blob> events) {
+    @Since(2) List<Blob> events,
+    @Since(4) long serial) {
   /** A file that holds one value. */
   record Blob(String name, int bytes, long digest) {}
 

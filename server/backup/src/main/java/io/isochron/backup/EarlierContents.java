@@ -65,7 +65,8 @@ final class EarlierContents {
         RestoredState.asOf(state, position, lastChanges),
         whole.deltas(),
         whole.tables(),
-        whole.events());
+        whole.events(),
+        whole.serial());
   }
 
   private static void requireNoDefinition(String kind, long delta) {

@@ -25,6 +25,8 @@ final class IncrementWriter implements Consumer<StreamRecord> {
   private static final String PREFIX = "changes-";
   private static final Pattern NAME =
       Pattern.compile(PREFIX + Offset.FORM + "(?<run>_\\p{XDigit}{8})-\\d+(\\.part)?");
+  private static final Pattern PARTIAL =
+      Pattern.compile(IncrementFile.PREFIX + Offset.FORM + "-.*\\.part");
   private static final int FILE_BYTES = 8 << 20;
   private static final int FILES_AT_ONCE = 4;
 
@@ -78,6 +80,11 @@ final class IncrementWriter implements Consumer<StreamRecord> {
     files.add(scheduler.spawn(() -> place.putChanges(name, changes)));
   }
 
+  /** Ends the names of its files. */
+  String run() {
+    return run;
+  }
+
   /** Sequences, floors and consumers move with neither a delta nor an event. */
   boolean hasNews(StreamPosition to) {
     var was = from.checkpoint();
@@ -85,7 +92,12 @@ final class IncrementWriter implements Consumer<StreamRecord> {
     return !to.isAt(from.position())
         || !now.equals(
             new StreamRecord.Checkpoint(
-                now.head(), was.counters(), was.floors(), was.consumers(), was.doubts()));
+                now.head(),
+                was.counters(),
+                was.floors(),
+                was.consumers(),
+                was.doubts(),
+                now.lastIds()));
   }
 
   /** Reads the files back, and then makes an increment of them. */
@@ -122,7 +134,13 @@ final class IncrementWriter implements Consumer<StreamRecord> {
    * began at the same place may still be at work, and is left to the next.
    */
   void deleteLeftovers() {
-    deleteUnfinished(name -> Offset.of(name, 1).compareTo(from.offset()) < 0);
+    Predicate<Matcher> isEarlier = name -> Offset.of(name, 1).compareTo(from.offset()) < 0;
+    deleteUnfinished(isEarlier);
+    place.names(IncrementFile.PREFIX).stream()
+        .map(PARTIAL::matcher)
+        .filter(Matcher::matches)
+        .filter(isEarlier)
+        .forEach(name -> place.delete(name.group()));
   }
 
   /** Makes room at the cost of any run that is still at work. Returns whether it made any. */

@@ -60,15 +60,19 @@ public final class IncrementalBackup {
     if (Chain.isUnfinished(newest)) {
       return beginOrResume(newest, chains.lastKey() + 1);
     }
+    requireSameCluster(newest);
     Chain chain = null;
     List<IncrementFile> way;
     try {
       chain = new Chain(newest);
       doubted.forEach(chain::passOver);
-      requireSameCluster(chain);
+
       way = wholeWay(chain);
     } catch (IsochronException e) {
       return beginAgain(SqlState.DAMAGED, e, chain, chains.lastKey() + 1);
+    }
+    if (way.isEmpty()) {
+      newest.tidy(chain.base()); // Its own run may have died just after the seal.
     }
     try {
       return extend(chain, chain.tipOf(way));
@@ -86,17 +90,18 @@ public final class IncrementalBackup {
       if (start == null || e.state() != SqlState.HISTORY_GONE) {
         throw e;
       }
-      changeConsumer(start.state(), new ConsumerChange.Drop());
+      changeConsumer(consumerOf(start.state(), start.serial()), new ConsumerChange.Drop());
       return beginAgain(SqlState.HISTORY_GONE, e, null, nextChain);
     }
   }
 
-  private void requireSameCluster(Chain chain) {
+  private void requireSameCluster(BackupLocation place) {
     UUID cluster = operator.ask(OperatorMethods.SITE, Done.DONE).head().cluster();
-    if (!cluster.equals(chain.start().cluster())) {
+    UUID owner = Chain.clusterOf(place).orElse(cluster);
+    if (!cluster.equals(owner)) {
       throw SqlState.BAD_CONFIGURATION.error(
           "%s holds the backups of cluster %s, and this is cluster %s; give it a place of its own"
-              .formatted(root, chain.start().cluster(), cluster));
+              .formatted(root, owner, cluster));
     }
   }
 
@@ -113,14 +118,18 @@ public final class IncrementalBackup {
         "no increment can follow the last backup: %s%nstarting again from a whole backup, in %s"
             .formatted(failure.getMessage(), place));
     if (old != null) {
-      changeConsumer(old.base().state(), new ConsumerChange.Drop());
+      changeConsumer(consumerOf(old), new ConsumerChange.Drop());
     }
     return begin(place);
   }
 
   private Result begin(BackupLocation place) {
     boolean resumes = place.start().isPresent();
-    Contents whole = Backup.resume(operator, place, state -> holdHistory(state, state.lastDelta()));
+    Contents whole =
+        Backup.resume(
+            operator,
+            place,
+            (state, serial) -> holdHistory(consumerOf(state, serial), state.lastDelta()));
     if (!resumes) {
       return new Result(whole.describe(), whole.state().lastDelta());
     }
@@ -133,6 +142,11 @@ public final class IncrementalBackup {
   private List<IncrementFile> wholeWay(Chain chain) {
     if (verifiesAll) {
       var _ = Restore.verify(chain.place());
+    }
+    if (doubted.isEmpty() && !chain.reachesItsEnd()) {
+      listener.accept(
+          "an increment is missing from %s; backing up again what followed the one before"
+              .formatted(chain.place()));
     }
     Set<IncrementFile> whole = new HashSet<>();
     while (true) {
@@ -163,7 +177,7 @@ public final class IncrementalBackup {
       throw SqlState.HISTORY_GONE.error(
           "it is of an older format, whose definitions no stream has");
     }
-    holdHistory(chain.base().state(), from.delta());
+    holdHistory(consumerOf(chain), from.delta());
     IncrementWriter writer = new IncrementWriter(chain.place(), operator.scheduler(), tip);
     StreamPosition to;
     IncrementFile file;
@@ -171,7 +185,8 @@ public final class IncrementalBackup {
     try {
       to = DeltaReader.of(operator).readToLatest(from, writer.andThen(this::tell));
       if (!writer.hasNews(to)) {
-        changeConsumer(chain.base().state(), new ConsumerChange.Advance(to.delta()));
+        chain.noteReached(tip.offset(), writer.run());
+        changeConsumer(consumerOf(chain), new ConsumerChange.Advance(to.delta()));
         return new Result("nothing new", to.delta());
       }
       file = writer.finish(to);
@@ -186,9 +201,11 @@ public final class IncrementalBackup {
       doubted.add(file);
       return run();
     }
-    changeConsumer(chain.base().state(), new ConsumerChange.Advance(to.delta()));
+    chain.noteReached(file.to(), writer.run());
+    changeConsumer(consumerOf(chain), new ConsumerChange.Advance(to.delta()));
     try {
       writer.deleteLeftovers();
+      chain.deleteOldMarks();
     } catch (IsochronException e) {
       LOG.warn(
           "The increment is whole, but files of an interrupted one remain: {}", e.getMessage());
@@ -217,16 +234,22 @@ public final class IncrementalBackup {
     }
   }
 
-  private void holdHistory(CatalogState base, long delta) {
-    changeConsumer(base, ConsumerChange.Create.ofCluster(delta, NamedConsumer.USUAL_MAX_LAG));
+  private void holdHistory(String consumer, long delta) {
+    changeConsumer(consumer, ConsumerChange.Create.ofCluster(delta, NamedConsumer.USUAL_MAX_LAG));
   }
 
   /** The consumer is named after the chain's whole backup, so the place may move. */
-  private void changeConsumer(CatalogState base, ConsumerChange change) {
+  private static String consumerOf(CatalogState base, long serial) {
+    return "backup_" + (serial != 0 ? serial : base.index());
+  }
+
+  private static String consumerOf(Chain chain) {
+    return consumerOf(chain.base().state(), chain.base().serial());
+  }
+
+  private void changeConsumer(String name, ConsumerChange change) {
     try {
-      operator.ask(
-          OperatorMethods.SUBMIT,
-          new Command.ChangeConsumer("backup_" + base.index(), User.ADMIN, change));
+      operator.ask(OperatorMethods.SUBMIT, new Command.ChangeConsumer(name, User.ADMIN, change));
     } catch (IsochronException e) {
       // An earlier run has made it, or a user has dropped it and the next run will.
       if (e.state() != SqlState.DUPLICATE_OBJECT && e.state() != SqlState.UNDEFINED_OBJECT) {

@@ -29,14 +29,17 @@ final class Pin implements AutoCloseable {
   /** No user has this name. */
   private static final String OWNER = "";
 
+  private static final String PREFIX = "backup-";
+
   private final Operator operator;
   private final CatalogState state;
+  private final long serial;
   private final CompletableFuture<Done> closing = new CompletableFuture<>();
   private final CompletableFuture<Done> keeping;
 
   /**
    * For a new backup. Of two that begin with one state, the second is refused and must read the
-   * state again, since a chain's consumer is named after it.
+   * state again, since a chain's consumer is named after it before version 4.
    */
   static Pin first(Operator operator, CatalogState state) {
     return new Pin(operator, state, String.valueOf(state.index()));
@@ -49,7 +52,9 @@ final class Pin implements AutoCloseable {
   private Pin(Operator operator, CatalogState state, String ending) {
     this.operator = operator;
     this.state = state;
-    String first = create(ending);
+    String first = PREFIX + ending;
+    long index = create(first);
+    serial = state.formatVersion() >= 4 ? index : 0;
     keeping = operator.scheduler().spawn(Futures.asSupplier(() -> keep(first)));
   }
 
@@ -57,19 +62,24 @@ final class Pin implements AutoCloseable {
     return tag.user().equals(OWNER);
   }
 
-  private String create(String ending) {
-    String name = "backup-" + ending;
+  /** As in {@link Contents}. */
+  long serial() {
+    return serial;
+  }
+
+  private long create(String name) {
     List<Integer> tables = Backup.copied(state).stream().map(Table::id).toList();
-    operator.ask(
-        OperatorMethods.SUBMIT, new Command.CreateTag(name, state.lastDelta(), tables, OWNER));
-    return name;
+    return operator
+        .ask(OperatorMethods.SUBMIT, new Command.CreateTag(name, state.lastDelta(), tables, OWNER))
+        .index();
   }
 
   private void keep(String first) {
     String tag = first;
     while (!operator.scheduler().awaitDone(closing, LIFE.dividedBy(6))) {
       try {
-        String next = create(UUID.randomUUID().toString());
+        String next = PREFIX + UUID.randomUUID();
+        create(next);
         drop(tag);
         tag = next;
       } catch (IsochronException e) {

@@ -6,6 +6,7 @@ import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.bytes.Format;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
@@ -29,7 +30,7 @@ final class Receipts {
    *
    * @param lastDelta the record of the state's last delta, unless it has none
    */
-  record Start(CatalogState state, List<DeltaRecord> lastDelta) {}
+  record Start(CatalogState state, List<DeltaRecord> lastDelta, @Since(4) long serial) {}
 
   /** What became of one request; as {@link BackupMethods.Encoded}, with the file saved. */
   record Receipt(@Nullable ColdFile file, long floor, @Nullable Wanted rest) {}

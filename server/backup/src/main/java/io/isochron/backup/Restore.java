@@ -61,14 +61,9 @@ public final class Restore {
     return RestoredState.skipping(restored, firstOwnDelta(restored, highestKnown));
   }
 
-  /**
-   * The next number, unless the backup shows that it is taken or a consumer may have got past it.
-   * Then it is one beyond any that the cluster which was backed up has given out since.
-   */
+  /** A number beyond any that the cluster which was backed up has given out since. */
   static long firstOwnDelta(CatalogState restored, long highestKnown) {
-    if (highestKnown <= restored.lastDelta() && restored.consumers().isEmpty()) {
-      return restored.nextDelta();
-    }
+
     return restored
         .gaps()
         .nextNumber(

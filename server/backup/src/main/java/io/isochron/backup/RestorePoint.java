@@ -47,9 +47,6 @@ public final class RestorePoint {
   private final Contents whole;
   private final long delta;
 
-  /** The original has given out at least this number. A later chain shows that it went on. */
-  private final long highestTaken;
-
   private List<IncrementFile> way = List.of();
   private int version;
 
@@ -62,7 +59,7 @@ public final class RestorePoint {
   /** The last delta that a place holds, with all that followed it. */
   public static RestorePoint latestIn(BackupLocation root) {
     Chain chain = new Chain(finishedIn(root).getFirst());
-    return new RestorePoint(root, chain, chain.end().delta(), chain.end()::equals);
+    return new RestorePoint(chain, chain.end().delta(), chain.end()::equals);
   }
 
   /** A delta as the first backup to reach it has it, so damage to a later one does not matter. */
@@ -73,7 +70,7 @@ public final class RestorePoint {
       try {
         Chain chain = new Chain(place);
         if (chain.start().delta() <= delta && delta <= chain.end().delta()) {
-          return new RestorePoint(root, chain, delta, offset -> offset.delta() >= delta);
+          return new RestorePoint(chain, delta, offset -> offset.delta() >= delta);
         }
         chains.addFirst(chain);
       } catch (IsochronException e) {
@@ -84,7 +81,7 @@ public final class RestorePoint {
     for (Chain chain : chains) {
       try {
         if (delta < chain.start().delta()) {
-          return new RestorePoint(root, chain, delta, _ -> true);
+          return new RestorePoint(chain, delta, _ -> true);
         }
       } catch (IsochronException e) {
         reason = reason.isEmpty() ? ", since " + e.getMessage() : reason;
@@ -110,10 +107,8 @@ public final class RestorePoint {
     return finished.isEmpty() ? List.of(root) : finished;
   }
 
-  private RestorePoint(BackupLocation root, Chain chain, long delta, Predicate<Offset> isWanted) {
-    boolean isNewest =
-        Chain.allIn(root).lastEntry().getValue().toString().equals(chain.place().toString());
-    highestTaken = chain.end().delta() + (isNewest ? 0 : 1);
+  private RestorePoint(Chain chain, long delta, Predicate<Offset> isWanted) {
+
     this.chain = chain;
     this.delta = delta;
     whole =
@@ -124,7 +119,7 @@ public final class RestorePoint {
     do {
       way = chain.wayTo(isWanted);
     } while (!isWhole(damage));
-    Offset reached = way.isEmpty() ? Offset.of(chain.start()) : way.getLast().to();
+    Offset reached = chain.endOf(way);
     var _ = Restore.verify(chain.place());
     if (!isWanted.test(reached)) {
       throw SqlState.DAMAGED.error(
@@ -187,7 +182,7 @@ public final class RestorePoint {
             config,
             state ->
                 way.isEmpty()
-                    ? Restore.skipping(state, highestTaken)
+                    ? Restore.skipping(state, chain.end().delta())
                     : Sites.following(state, chain.start()));
     ownCluster = restore.clusterId();
     return restore;
@@ -256,7 +251,7 @@ public final class RestorePoint {
     }
     var promote =
         new SiteCommand.Promote(
-            SiteCommand.Promote.Kind.RESTORE, Restore.firstOwnDelta(state, highestTaken));
+            SiteCommand.Promote.Kind.RESTORE, Restore.firstOwnDelta(state, chain.end().delta()));
     operator.ask(OperatorMethods.SUBMIT, new Command.OfSite(promote));
   }
 }

@@ -115,7 +115,7 @@ class AcrossRecoveryTest {
       // This is the refusal upon which an incremental backup begins a new chain.
       BackupLocation begun = BackupLocation.of(folder.resolve("begun").toString(), Map.of());
       begun.claim();
-      assertThat(begun.tryToBegin(new Receipts.Start(lost.state, lost.deltas), "")).isTrue();
+      assertThat(begun.tryToBegin(new Receipts.Start(lost.state, lost.deltas, 0), "")).isTrue();
       served.set(Codec.versioned(CatalogState.class).encode(next.state));
       assertThatThrownBy(() -> Backup.resume(file, begun))
           .isInstanceOfSatisfying(

@@ -140,7 +140,9 @@ class BackupTest extends OnCluster {
           .isEqualTo(last);
       copy.run("BEGIN", "SET LOCAL label = 'once'");
       copy.refusal("23505", "UPSERT INTO t VALUES (1, 'again')");
-      assertThat(copy.commit("ROLLBACK", "UPSERT INTO t VALUES (1, 'later')")).isEqualTo(last + 1);
+      assertThat(copy.commit("ROLLBACK", "UPSERT INTO t VALUES (1, 'later')"))
+          .isGreaterThan(first.commit("RESET delta", "UPSERT INTO t VALUES (1, 'other')"));
+      copy.refusal("72000", "SELECT * FROM t FOR SYSTEM_TIME AS OF DELTA " + (last + 1));
     } finally {
       restored.down();
     }

@@ -266,7 +266,8 @@ class IncrementalBackupTest extends OnCluster {
               .containsExactly("450");
           assertThat(copy.rowsOfEach(RESTORED_ENGINES, query.formatted(jumped)))
               .containsExactly("0");
-          assertThat(copy.commit("CREATE TABLE own AS SELECT * FROM t")).isEqualTo(jumped + 1);
+          assertThat(copy.commit("CREATE TABLE own AS SELECT * FROM t"))
+              .isGreaterThan(jumped + 100_000);
           assertThat(copy.number("SELECT nextval('counted_id_seq')")).isGreaterThan(1_500_000_000);
         });
   }
@@ -420,7 +421,14 @@ class IncrementalBackupTest extends OnCluster {
             middle.getFileName().toString(), "whole up to --delta " + deltas.get(1));
     assertThat(RestorePoint.in(place, deltas.get(1)).delta()).isEqualTo(deltas.get(1));
 
-    backUp(cluster, place, true);
+    Run.of(
+            folder,
+            cluster.folder().toString(),
+            "backup",
+            "--to",
+            folder.toString(),
+            "--incremental")
+        .succeeded();
     assertThat(RestorePoint.latestIn(place).delta()).isEqualTo(deltas.get(3));
 
     long last = fill("frail", 4);

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
+import io.isochron.backup.IncrementalBackup;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.cli.cluster.LocalCluster;
+import io.isochron.client.Operator;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
 import java.lang.reflect.RecordComponent;
@@ -17,15 +19,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class StandbyTest extends OnTwoSites {
   private static final String ALL = "SELECT sys_from, * FROM early ORDER BY id";
+  private static final String ID = "SELECT cluster_id FROM sys.replication";
   private static final String STATE = "SELECT state FROM sys.consumers WHERE tables IS NULL";
 
   /** The parts of a catalog's state that describe one site. Any other must reach a standby. */
@@ -46,7 +52,6 @@ class StandbyTest extends OnTwoSites {
           "site",
           "sessions",
           "clocks",
-          "lastIds",
           "lastFence");
 
   @Test
@@ -252,10 +257,16 @@ class StandbyTest extends OnTwoSites {
   @Test
   @Order(5)
   void aStandbyPastItsBoundSaysSoAndStartsAgainByItself() throws Exception {
+    String former;
+
+    try (Client copy = connect(standby)) {
+      former = copy.rows(ID).getFirst();
+    }
     fallBehind();
-    while (!hasAllOfEarly() || Files.exists(standby.folder().resolve("standby-snapshot"))) {
+    while (!hasStartedAgain(former) || Files.exists(standby.folder().resolve("standby-snapshot"))) {
       Thread.sleep(200);
     }
+    assertHasAllOfEarly();
 
     standby.kill("memory-1");
     Path data = standby.dataFolder("memory-1");
@@ -266,7 +277,7 @@ class StandbyTest extends OnTwoSites {
     Path formerFile;
     try (Client copy = connect(standby)) {
       await(copy, "trouble LIKE '%new snapshot'");
-      String id = copy.rows("SELECT cluster_id FROM sys.replication").getFirst();
+      String id = copy.rows(ID).getFirst();
       formerFile = Files.createFile(standby.folder().resolve("cold/" + id + "_t1.parquet"));
 
       // Without a cold store it cannot take the snapshot, and so keeps what it has.
@@ -282,7 +293,7 @@ class StandbyTest extends OnTwoSites {
     }
     assertThat(follow(cluster, standby).succeeded()).contains("starting from");
     assertThat(formerFile).doesNotExist();
-    assertThat(hasAllOfEarly()).isTrue();
+    assertHasAllOfEarly();
     assertThat(data).isSymbolicLink();
   }
 
@@ -312,12 +323,69 @@ class StandbyTest extends OnTwoSites {
     link.heal();
   }
 
-  private boolean hasAllOfEarly() throws SQLException {
+  /** It may be down meanwhile, but under its new id it never shows its former rows. */
+  private boolean hasStartedAgain(String formerId) throws SQLException {
     List<String> wanted = first.rows(ALL);
     try (Client copy = connect(standby)) {
-      return copy.rows(ALL).equals(wanted) && copy.rowsOfEach(STANDBY_ENGINES, ALL).equals(wanted);
+      if (copy.rows(ID).contains(formerId)) {
+        return false;
+      }
+      assertThat(copy.rows(ALL)).isEqualTo(wanted);
+      return true;
     } catch (SQLException stopped) {
       return false;
+    }
+  }
+
+  private void assertHasAllOfEarly() throws SQLException {
+    try (Client copy = connect(standby)) {
+      assertThat(copy.rowsOfEach(STANDBY_ENGINES, ALL)).hasSize(10).isEqualTo(first.rows(ALL));
+    }
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  @Order(6)
+  void everyCopyOfARandomHistoryEqualsItsSourceAtEveryDelta(int seed, @TempDir Path folder)
+      throws Exception {
+    follow(cluster, standby).succeeded();
+    RandomHistory history = new RandomHistory(first, seed);
+    BackupLocation chain = BackupLocation.of(folder.resolve("chain").toString(), Map.of());
+    try (Operator operator = new Operator(ConfigFile.in(cluster.folder()));
+        Client copy = connect(standby)) {
+      IncrementalBackup increments = new IncrementalBackup(operator, chain, true, _ -> {});
+      increments.run();
+      for (int round = 0; round < 3; round++) {
+        link.cut();
+        history.change(20);
+        link.heal();
+        history.change(10);
+        increments.run();
+      }
+      Backup.take(operator, BackupLocation.of(folder.resolve("whole").toString(), Map.of()));
+      awaitLevel(first, copy);
+      history.assertHeldBy(copy, STANDBY_ENGINES);
+    }
+    history.assertFollowedFrom(cluster.folder());
+    int port = standby.connection().gateways().getFirst().port();
+    standby.down();
+    for (String place : List.of("chain", "whole")) {
+      String command =
+          "restore --from %s --port %d --nodes catalog=1,row=0,column=0".formatted(place, port);
+      Run run = Run.of(folder, place + "-copy", command.split(" "));
+      LocalCluster restored = LocalCluster.open(folder.resolve(place + "-copy"));
+      try {
+        run.succeeded();
+        try (Client copy = connect(restored)) {
+          history.assertHeldBy(copy, STANDBY_ENGINES);
+        }
+      } finally {
+        restored.down();
+      }
     }
   }
 }

@@ -40,15 +40,16 @@ final class BackupCommand implements Runnable {
 
   @Option(
       names = "--verify",
+      negatable = true,
       description =
-          "With --incremental, first reads all that it builds on, and backs up again what is damaged.")
-  boolean verify;
+          "With --incremental, first reads all that it builds on, and backs up again what is damaged. That is the default; otherwise it reads only the last increment.")
+  @Nullable Boolean verify;
 
   @ArgGroup ClusterCommand.@Nullable Place cluster;
 
   @Override
   public void run() {
-    if (verify && !incremental) {
+    if (verify != null && !incremental) {
       throw SqlState.INVALID_PARAMETER.error(
           "--verify goes with --incremental; a whole backup is always read back");
     }
@@ -59,7 +60,10 @@ final class BackupCommand implements Runnable {
     }
     if (incremental) {
       try (Operator operator = new Operator(source, ClusterCommand::tell)) {
-        var result = new IncrementalBackup(operator, place, verify, ClusterCommand::tell).run();
+        var result =
+            new IncrementalBackup(
+                    operator, place, !Boolean.FALSE.equals(verify), ClusterCommand::tell)
+                .run();
         report(result.description(), result.delta());
       }
       return;

@@ -74,7 +74,7 @@ final class StandbyCommand implements Runnable {
     ClusterConfig config = cluster.config();
     config.check();
     requireOwnPorts(source, config);
-    try (Operator primary = new Operator(source, ClusterCommand::tell).ofAnotherCluster()) {
+    try (Operator primary = new Operator(source, ClusterCommand::tell)) {
       Standby standby = new Standby(primary, own);
       watcher().ifPresent(StandbyWatcher::stop);
       try (var _ = cluster.excludeOtherRestores()) {
@@ -126,7 +126,7 @@ final class StandbyCommand implements Runnable {
     if (!isUnfinished && (upstream == null || !upstream.needsSnapshot())) {
       return;
     }
-    try (Operator primary = new Operator(source, ClusterCommand::tell).ofAnotherCluster();
+    try (Operator primary = new Operator(source, ClusterCommand::tell);
         var _ = cluster.excludeOtherRestores()) {
       Standby standby = new Standby(primary, cluster.target.file());
       if (upstream == null ? local.isBeingRestored() : standby.isTooFarBehind(upstream)) {

@@ -13,8 +13,10 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.TableHistory;
+import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.schema.Column;
@@ -26,6 +28,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,5 +80,58 @@ class LargeRestoreTest {
             .toList();
     return TableHistory.whole(null, null)
         .withFiles(0, List.of(), List.of(new ColdRange(0, 1, files)));
+  }
+
+  @Test
+  void soIsAFileOfDeltasThatOutgrowsAMessage(@TempDir Path folder) {
+    try (Members members = new Members(folder, List.of("catalog-1"), 1000, 4096)) {
+      Machine machine = new Machine(Labels.NONE);
+      AtomicLong index = new AtomicLong();
+      Function<Request, Step> log =
+          it -> machine.apply(index.incrementAndGet(), new Entry(Instant.now(), it));
+      Function<Command, Step> submit =
+          it ->
+              log.apply(new Request.Submit(new Boot("gateway-2", 2), index.get(), index.get(), it));
+      var _ = log.apply(new Request.Bootstrap(UUID.randomUUID(), members.nodes()));
+      Step last = log.apply(new Request.Start("gateway-2", 0, 0, 0));
+      List<String> tables = IntStream.range(0, 70).mapToObj("%060d"::formatted).toList();
+      List<DeltaRecord> deltas = new ArrayList<>();
+      while (deltas.size() < 16_384) {
+        String label = "write " + deltas.size();
+        long write =
+            submit
+                .apply(new Command.Open("ada", new Command.Claim(List.of(), null, label, false)))
+                .outcome()
+                .accepted()
+                .index();
+        last = submit.apply(new Command.Commit(write, List.of(), List.of(), null));
+        DeltaRecord made = last.deltas().getFirst();
+        deltas.add(
+            new DeltaRecord(
+                made.delta(),
+                made.committedAt(),
+                write,
+                label,
+                "ada",
+                tables,
+                0,
+                null,
+                made.kind()));
+      }
+      assertThat(
+              Codec.of(CatalogMethods.Deltas.class)
+                  .encode(new CatalogMethods.Deltas(deltas))
+                  .length)
+          .isGreaterThan(Method.MAX_MESSAGE_BYTES);
+      CatalogState state =
+          RestoredState.of(
+              last.state(), UUID.randomUUID(), members.nodes(), _ -> longHistory(), _ -> true);
+
+      members.start("catalog-1");
+      members.admin().inherit(state, deltas, List.of(), members.deadline());
+      members.admin().restore(state, members.deadline());
+      assertThat(members.join("gateway-1").deltas(16_383, 1, members.deadline()))
+          .containsExactly(deltas.getLast());
+    }
   }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gives out the numbers of sequences. Each range is one entry, so no crash can repeat it. */
 final class Counters {
@@ -125,7 +126,10 @@ final class Counters {
   static void forgetUnused(Draft draft) {
     Sequences all = draft.sequences;
     Set<Integer> used =
-        all.byName().values().stream().map(Sequence::counter).collect(Collectors.toSet());
+        Stream.concat(
+                all.byName().values().stream(), draft.site.setAside().sequences().values().stream())
+            .map(Sequence::counter)
+            .collect(Collectors.toSet());
     List<Integer> unused =
         all.counters().entrySet().stream()
             .filter(

@@ -10,6 +10,7 @@ import io.isochron.catalog.state.Edits.Fate;
 import io.isochron.catalog.state.Edits.TableEdit;
 import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.SetAside;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePVector;
 
@@ -63,13 +65,15 @@ final class Diffs {
       tables.put(
           id, new TableEdit(Fate.PURGED, "", null, List.of(), List.of(), null, null, false, 0));
     }
+    // What a standby has set aside is dropped for its own followers, until it shows it again.
+    SetAside aside = committed.site().setAside();
     return new Edits(
         delta,
         tables,
         changed(committed.views(), wanted.views()),
-        removed(committed.views(), wanted.views()),
+        removed(committed.views(), aside.views(), wanted.views()),
         changed(committed.sequences().byName(), wanted.sequences().byName()),
-        removed(committed.sequences().byName(), wanted.sequences().byName()),
+        removed(committed.sequences().byName(), aside.sequences(), wanted.sequences().byName()),
         changed(committed.types(), wanted.types()),
         removed(committed.types(), wanted.types()),
         changed(committed.tags(), wanted.tags()),
@@ -77,9 +81,9 @@ final class Diffs {
         changed(committed.access().users(), wanted.access().users()),
         removed(committed.access().users(), wanted.access().users()),
         changed(committed.comments(), wanted.comments()),
-        removed(committed.comments(), wanted.comments()),
+        removed(committed.comments(), aside.comments(), wanted.comments()),
         grants,
-        removed(committed.access().grants(), wanted.access().grants()),
+        removed(committed.access().grants(), aside.grants(), wanted.access().grants()),
         changed(committed.access().schemas(), wanted.access().schemas()));
   }
 
@@ -131,6 +135,10 @@ final class Diffs {
     return old == now
         ? List.of()
         : old.keySet().stream().filter(key -> !now.containsKey(key)).toList();
+  }
+
+  private static <K> List<K> removed(Map<K, ?> old, Map<K, ?> aside, Map<K, ?> now) {
+    return Stream.concat(removed(old, now).stream(), removed(aside, now).stream()).toList();
   }
 
   /** Gives a draft the definitions of a branch, as those of the draft's next delta. */

@@ -1,8 +1,12 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Access;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
+import io.isochron.catalog.state.SetAside;
+import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.schema.Constraint;
@@ -19,8 +23,35 @@ import java.util.Set;
 final class Repairs {
   private Repairs() {}
 
-  /** Drops whatever names a table that is gone. */
+  /** Drops whatever names a table that is gone. A follower gets back what no longer does. */
   static void dropDangling(Draft draft) {
+    SetAside aside = draft.site.setAside();
+    draft.views = draft.views.plusAll(aside.views());
+    aside.sequences().values().forEach(it -> SequenceRules.put(draft, it));
+    Access access = draft.access;
+    draft.access =
+        new Access(
+            access.shared(),
+            access.users(),
+            Draft.persistent(access.grants()).plusAll(aside.grants()),
+            access.schemas());
+    draft.comments = draft.comments.plusAll(aside.comments());
+    CatalogState whole = draft.state();
+    drop(draft);
+    Site.Upstream upstream = draft.site.upstream();
+    if (upstream != null) {
+      draft.site =
+          draft.site.with(
+              upstream.with(
+                  new SetAside(
+                      Diffs.changed(draft.views, whole.views()),
+                      Diffs.changed(draft.sequences.byName(), whole.sequences().byName()),
+                      Diffs.changed(draft.access.grants(), whole.access().grants()),
+                      Diffs.changed(draft.comments, whole.comments()))));
+    }
+  }
+
+  private static void drop(Draft draft) {
     for (View view : draft.views.values()) {
       if (!draft.tables.keySet().containsAll(view.tables().values())
           || view.pastTables().stream().anyMatch(id -> draft.state().isPurged(id))

@@ -76,6 +76,7 @@ final class Replays {
   static Step carried(Draft first, Boot sender, SiteCommand.Replay replay) {
     var _ = requireAt(first, replay.from());
     Sites.endWrites(first);
+    takeCounters(first, replay.counters());
     List<DeltaRecord> deltas = new ArrayList<>();
     List<EventRecord> events = new ArrayList<>();
     Draft draft = first;
@@ -130,6 +131,7 @@ final class Replays {
     OpenWrite write = draft.write(replay.staged().write());
     Sites.endWrites(draft);
     draft.put(write);
+    takeCounters(draft, replay.counters());
     define(draft, replay.commit(), write.definitions().created());
     Commits.commit(draft, sender, replay.staged());
     return finish(draft, replay.commit(), replay.purged());
@@ -174,6 +176,8 @@ final class Replays {
     Redefinition change = Redefinition.ofCompressed(commit.definitions());
     Map<Integer, Table> created = placed != null ? placed : place(draft, change);
     Diffs.apply(draft, branch(change.edits(), created));
+    draft.site =
+        draft.site.with(Sites.upstream(draft).with(draft.site.setAside().after(change.edits())));
     for (int id : change.edits().tables().keySet()) {
       Table table = draft.tables.get(id);
       Table old = draft.before.tables().getOrDefault(id, created.get(id));
@@ -189,6 +193,13 @@ final class Replays {
         new Sequences(
             all.byName(), all.counters(), Math.max(all.lastId(), change.lastSequenceId()));
     setCounters(draft, change.counters());
+  }
+
+  /** No row may be ahead of its sequence, since the cluster can be promoted after any entry. */
+  private static void takeCounters(Draft draft, Map<Integer, Sequences.Counter> counters) {
+    if (!counters.isEmpty()) {
+      setCounters(draft, counters);
+    }
   }
 
   private static void setCounters(Draft draft, Map<Integer, Sequences.Counter> counters) {
@@ -263,6 +274,7 @@ final class Replays {
     }
     // A counter that is ahead of the rows only wastes numbers.
     setCounters(draft, checkpoint.counters());
+    draft.lastIds = draft.lastIds.atLeast(checkpoint.lastIds());
     boolean isLevel = head.isAt(upstream.position());
     draft.site =
         draft.site.with(

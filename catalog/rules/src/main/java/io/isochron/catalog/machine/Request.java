@@ -70,12 +70,23 @@ public sealed interface Request {
    * @param configured nodes that are let in, unless they are catalog members or have left
    * @param confirmedDelta the last delta that is known to have committed under its number
    * @param nextDelta the number of the delta that this entry is, beyond any that was given out
+   * @param successor the cluster that a lost entry made way for, if the state still takes writes
    */
   record Recover(
       List<String> members,
       List<String> givenUp,
       List<Node> configured,
       long confirmedDelta,
-      long nextDelta)
-      implements Request {}
+      long nextDelta,
+      @Since(4) @Nullable UUID successor)
+      implements Request {
+    public Recover(
+        List<String> members,
+        List<String> givenUp,
+        List<Node> configured,
+        long confirmedDelta,
+        long nextDelta) {
+      this(members, givenUp, configured, confirmedDelta, nextDelta, null);
+    }
+  }
 }

@@ -13,6 +13,8 @@ import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +90,7 @@ public final class RestoredState {
         draft.consumers = draft.consumers.minus(consumer.name());
       }
     }
-    Counters.skipLost(draft, 0);
+
     return draft.finish().state();
   }
 
@@ -138,10 +140,15 @@ public final class RestoredState {
         .reduce(table.schemas().getLast().since(), Math::max);
   }
 
-  /** That state, with a number for its next delta that the old cluster has not given out. */
+  /**
+   * That state, with numbers for its next delta and its sequences that no other cluster has given
+   * out.
+   */
   public static CatalogState skipping(CatalogState restored, long nextDelta) {
     Draft draft = new Draft(restored, restored.index(), restored.stampedAt(), true, Labels.NONE);
     draft.skipAtNextDelta(nextDelta);
+    Counters.skipLost(
+        draft, nextDelta - ChronoUnit.MICROS.between(Instant.EPOCH, restored.stampedAt()));
     return draft.state();
   }
 

@@ -9,6 +9,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Lineage;
+import io.isochron.catalog.state.SetAside;
 import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.core.bytes.Bytes;
@@ -49,12 +50,14 @@ public final class Sites {
 
   /**
    * The number with which a standby would take over from a primary that may go on. Of two standbys,
-   * the one that does so later gets the higher.
+   * the one that does so later gets the higher. Numbers that have never jumped are far enough
+   * behind the clock, and so a later restore or recovery passes this one too.
    */
   public static long failoverNumber(
       CatalogState standby, long highest, Instant now, RandomGenerator random) {
     Instant time = Collections.max(List.of(now, standby.stampedAt()));
-    return JUMP + standby.gaps().nextNumber(highest, time, time, random);
+    long margin = standby.gaps().equals(DeltaGaps.NONE) ? 0 : JUMP;
+    return margin + standby.gaps().nextNumber(highest, time, time, random);
   }
 
   private static long beyond(long highest, long random) {
@@ -63,7 +66,7 @@ public final class Sites {
 
   private static void follow(Draft draft, StreamPosition from, byte[] link) {
     Site.Upstream upstream =
-        new Site.Upstream(from, from.delta(), from.stampedAt(), link, null, false);
+        new Site.Upstream(from, from.delta(), from.stampedAt(), link, null, false, SetAside.NONE);
     draft.site = new Site(upstream, null, null, draft.index);
   }
 
@@ -155,25 +158,23 @@ public final class Sites {
   }
 
   private static void fence(Draft draft, UUID successor) {
-    Site.Fence earlier = draft.site.fence();
+
     if (!draft.site.takesWrites()) {
       throw SqlState.OBJECT_IN_USE.error(
           "cluster %s is not the primary; it has made way for cluster %s"
-              .formatted(
-                  draft.clusterId,
-                  earlier != null ? earlier.successor() : upstream(draft).position().cluster()));
+              .formatted(draft.clusterId, draft.site.primary()));
     }
     endWrites(draft);
-    draft.site =
-        new Site(
-            null,
-            new Site.Fence(successor, StreamPosition.of(draft.state())),
-            draft.site.promotion(),
-            draft.index);
+    makeWay(draft, successor);
     record(
         draft,
         "fence",
         "it takes no more writes, since cluster %s is promoted".formatted(successor));
+  }
+
+  private static void makeWay(Draft draft, UUID successor) {
+    Site.Fence fence = new Site.Fence(successor, StreamPosition.of(draft.state()));
+    draft.site = new Site(null, fence, draft.site.promotion(), draft.index);
   }
 
   private static void unfence(Draft draft) {
@@ -217,7 +218,7 @@ public final class Sites {
       draft.skipAtNextDelta(promote.nextDelta());
       draft.recorder.addByOperator(
           AuditEvents.restore(upstream.position().cluster(), last, draft.clusterId));
-      Counters.skipLost(draft, 0);
+      Counters.skipLost(draft, draft.entryFormat >= 4 ? lostMicros(draft, upstream) : 0);
     } else if (promote.kind() == SiteCommand.Promote.Kind.SWITCHOVER && !upstream.recovered()) {
       record(draft, DeltaRecord.PROMOTE, taken);
     } else {
@@ -239,14 +240,22 @@ public final class Sites {
     Lineage lineage = draft.lineage;
     draft.skipTo(next, last, DeltaRecord.PROMOTE);
     draft.lineage = lineage.plus(new DeltaGaps.Gap(last, last, next, known, draft.stamp));
-    Counters.skipLost(draft, ChronoUnit.MICROS.between(upstream.completeUntil(), draft.stamp));
+    Counters.skipLost(draft, lostMicros(draft, upstream));
+  }
+
+  private static long lostMicros(Draft draft, Site.Upstream upstream) {
+    return ChronoUnit.MICROS.between(upstream.completeUntil(), draft.stamp);
   }
 
   /** A standby's lost deltas come again under the same numbers, so its recovery skips none. */
   static void recover(Draft draft, Request.Recover recover) {
     Site.Upstream upstream = draft.site.upstream();
     if (upstream == null) {
+
       draft.skipTo(recover.nextDelta(), recover.confirmedDelta(), DeltaRecord.RECOVER);
+      if (recover.successor() != null) {
+        makeWay(draft, recover.successor());
+      }
     } else {
       draft.site = draft.site.with(upstream.afterRecovery());
     }

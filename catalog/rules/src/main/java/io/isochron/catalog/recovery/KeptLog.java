@@ -75,7 +75,8 @@ public record KeptLog(
         givenUp,
         configured,
         Math.max(confirmed, confirmedDelta),
-        state().gaps().nextNumber(highest, state().stampedAt(), now, random));
+        state().gaps().nextNumber(highest, state().stampedAt(), now, random),
+        witnesses.successorSince(state()));
   }
 
   private static KeptLog longest(

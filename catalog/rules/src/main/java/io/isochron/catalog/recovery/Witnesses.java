@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +133,16 @@ public record Witnesses(List<Running> running, List<Witness> all, Set<String> un
   private static long lastConfirmed(Followed followed, CatalogState state) {
     long shared = followed.lastDeltaSharedWith(state);
     return followed.lineage().gaps().hiding(shared).map(DeltaGaps.Gap::confirmed).orElse(shared);
+  }
+
+  /** The cluster for which one that takes writes in a state has since made way, if any. */
+  @Nullable UUID successorSince(CatalogState state) {
+    return of(state)
+        .map(it -> it.followed.role())
+        .filter(it -> state.site().takesWrites() && it.since() > state.site().roleSince())
+        .max(Comparator.comparingLong(Followed.Role::since))
+        .map(Followed.Role::primary)
+        .orElse(null);
   }
 
   /** The highest number that any node has seen, or 0. */

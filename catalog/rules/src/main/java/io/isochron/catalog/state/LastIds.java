@@ -6,4 +6,8 @@ package io.isochron.catalog.state;
  */
 public record LastIds(int view, int type) {
   public static final LastIds NONE = new LastIds(0, 0);
+
+  public LastIds atLeast(LastIds other) {
+    return new LastIds(Math.max(view, other.view), Math.max(type, other.type));
+  }
 }

@@ -1,5 +1,6 @@
 package io.isochron.catalog.state;
 
+import io.isochron.core.bytes.Since;
 import io.isochron.core.error.Failure;
 import io.isochron.core.error.SqlState;
 import java.time.Duration;
@@ -40,10 +41,17 @@ public record Site(
       Instant completeUntil,
       byte[] link,
       @Nullable Failure trouble,
-      boolean recovered) {
+      boolean recovered,
+      @Since(4) SetAside setAside) {
     public Upstream at(StreamPosition reached) {
       return new Upstream(
-          reached, Math.max(latestDelta, reached.delta()), completeUntil, link, null, recovered);
+          reached,
+          Math.max(latestDelta, reached.delta()),
+          completeUntil,
+          link,
+          null,
+          recovered,
+          setAside);
     }
 
     /** With news of the other cluster. Older news changes nothing. */
@@ -54,7 +62,8 @@ public record Site(
           complete.isAfter(completeUntil) ? complete : completeUntil,
           link,
           null,
-          recovered);
+          recovered,
+          setAside);
     }
 
     /** Whether the stream cannot go on from its position, so that only a new snapshot will do. */
@@ -78,15 +87,19 @@ public record Site(
     }
 
     public Upstream withLink(byte[] changed) {
-      return new Upstream(position, latestDelta, completeUntil, changed, null, recovered);
+      return new Upstream(position, latestDelta, completeUntil, changed, null, recovered, setAside);
     }
 
     public Upstream withTrouble(Failure reason) {
-      return new Upstream(position, latestDelta, completeUntil, link, reason, recovered);
+      return new Upstream(position, latestDelta, completeUntil, link, reason, recovered, setAside);
     }
 
     public Upstream afterRecovery() {
-      return new Upstream(position, latestDelta, completeUntil, link, trouble, true);
+      return new Upstream(position, latestDelta, completeUntil, link, trouble, true, setAside);
+    }
+
+    public Upstream with(SetAside now) {
+      return new Upstream(position, latestDelta, completeUntil, link, trouble, recovered, now);
     }
   }
 
@@ -112,12 +125,21 @@ public record Site(
     return new Site(now, null, null, roleSince);
   }
 
+  public SetAside setAside() {
+    return upstream == null ? SetAside.NONE : upstream.setAside;
+  }
+
   public Site since(long index) {
     return new Site(upstream, fence, promotion, index);
   }
 
   public boolean isFencedFor(UUID successor) {
     return fence != null && fence.successor.equals(successor);
+  }
+
+  /** The cluster that it has made way for, or follows; null if it takes writes itself. */
+  public @Nullable UUID primary() {
+    return upstream != null ? upstream.position.cluster() : fence != null ? fence.successor : null;
   }
 
   public boolean takesWrites() {

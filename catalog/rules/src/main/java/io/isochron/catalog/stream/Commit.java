@@ -1,11 +1,14 @@
 package io.isochron.catalog.stream;
 
+import io.isochron.catalog.machine.Redefinition;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.StreamPosition;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,13 @@ public record Commit(
         && delta != null
         && !DeltaRecord.RECOVER.equals(delta.kind())
         && !DeltaRecord.PROMOTE.equals(delta.kind());
+  }
+
+  /** The counters that it dropped or set back, as they were before. */
+  public Map<Integer, Sequences.Counter> formerCounters() {
+    return definitions.length == 0
+        ? Map.of()
+        : Redefinition.ofCompressed(definitions).formerCounters();
   }
 
   public Instant stamp() {

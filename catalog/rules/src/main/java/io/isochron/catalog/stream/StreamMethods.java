@@ -6,6 +6,7 @@ import io.isochron.catalog.state.StreamPosition;
 import io.isochron.core.run.Done;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -44,7 +45,21 @@ public final class StreamMethods {
       StreamRecord.Checkpoint checkpoint,
       long era,
       int version,
-      Map<String, Node> nodes) {}
+      Map<String, Node> nodes) {
+    /** For the start of each batch, counters that are past every number in its rows. */
+    public Map<StreamPosition, StreamRecord.Checkpoint> checkpointsBeforeBatches() {
+      Map<StreamPosition, StreamRecord.Checkpoint> byStart = new HashMap<>();
+      StreamRecord.Checkpoint then = checkpoint;
+      for (Planned batch : batches.reversed()) {
+        for (Commit commit : batch.begin().commits().reversed()) {
+          var former = commit.formerCounters();
+          then = former.isEmpty() ? then : then.withCounters(former);
+        }
+        byStart.put(batch.begin().from(), then);
+      }
+      return byStart;
+    }
+  }
 
   public record Planned(StreamRecord.Begin begin, List<ShardSource> shards) {}
 

@@ -2,10 +2,12 @@ package io.isochron.catalog.stream;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ClockDoubts;
+import io.isochron.catalog.state.LastIds;
 import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.bytes.Since;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +63,8 @@ public sealed interface StreamRecord {
       Map<Integer, Sequences.Counter> counters,
       Map<Integer, Long> floors,
       List<NamedConsumer> consumers,
-      List<ClockDoubts.Span> doubts)
+      List<ClockDoubts.Span> doubts,
+      @Since(4) LastIds lastIds)
       implements StreamRecord {
     public static Checkpoint of(CatalogState state) {
       Map<Integer, Long> floors = new TreeMap<>();
@@ -75,22 +78,30 @@ public sealed interface StreamRecord {
           state.sequences().counters(),
           floors,
           state.consumers().values().stream().filter(it -> !it.isOfCluster()).toList(),
-          state.clocks().allSpans());
+          state.clocks().allSpans(),
+          state.lastIds());
     }
 
     /** With these counters in place of its own of the same ids. */
     public Checkpoint withCounters(Map<Integer, Sequences.Counter> others) {
       Map<Integer, Sequences.Counter> all = new TreeMap<>(counters);
       all.putAll(others);
-      return new Checkpoint(head, all, floors, consumers, doubts);
+      return new Checkpoint(head, all, floors, consumers, doubts, lastIds);
     }
 
     /** One that vouches for no later time than this. */
     public Checkpoint notAfter(Instant time) {
       var capped = new StreamPosition(head.cluster(), head.delta(), head.event(), time);
       return time.isBefore(head.stampedAt())
-          ? new Checkpoint(capped, counters, floors, consumers, doubts)
+          ? new Checkpoint(capped, counters, floors, consumers, doubts, lastIds)
           : this;
+    }
+
+    /** Its own values of the counters that a state has, where they differ. */
+    public Map<Integer, Sequences.Counter> countersMovedFrom(CatalogState state) {
+      Map<Integer, Sequences.Counter> moved = without(counters, state.sequences().counters());
+      moved.keySet().retainAll(state.sequences().counters().keySet());
+      return moved;
     }
 
     /** Without what a state has already. */
@@ -101,7 +112,8 @@ public sealed interface StreamRecord {
           without(counters, known.counters),
           without(floors, known.floors),
           consumers,
-          doubts);
+          doubts,
+          lastIds);
     }
 
     private static <V> Map<Integer, V> without(Map<Integer, V> all, Map<Integer, V> known) {

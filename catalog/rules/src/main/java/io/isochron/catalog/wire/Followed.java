@@ -6,6 +6,8 @@ import io.isochron.catalog.state.Lineage;
 import io.isochron.core.bytes.Since;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a node has followed the catalog's log. An engine node keeps this on its disk, and a
@@ -23,9 +25,18 @@ public record Followed(
     Set<Long> recoveries,
     @Since(3) long lastDelta,
     @Since(3) long deletedBy,
-    @Since(3) ColdClaims coldClaims) {
+    @Since(3) ColdClaims coldClaims,
+    @Since(4) Role role) {
   /** That of a node which has followed nothing. */
   public static final Followed NOTHING = of(Lineage.NONE);
+
+  /**
+   * The cluster's last role, which is not noted before version 4.
+   *
+   * @param since the index of the entry that gave it
+   * @param primary null if the cluster takes writes
+   */
+  public record Role(long since, @Nullable UUID primary) {}
 
   public Followed {
     // Format 2 stored no delta, but each stretch names the one that it follows.
@@ -36,7 +47,7 @@ public record Followed(
 
   /** That of a node of which only the lineage is known. */
   public static Followed of(Lineage lineage) {
-    return new Followed(lineage, lineage.recoveries(), 0, 0, ColdClaims.NONE);
+    return new Followed(lineage, lineage.recoveries(), 0, 0, ColdClaims.NONE, new Role(0, null));
   }
 
   /** This, once the node has followed the log to a state. */
@@ -44,7 +55,11 @@ public record Followed(
     Set<Long> all = new TreeSet<>(recoveries);
     all.addAll(state.lineage().recoveries());
     ColdClaims claims = coldClaims.plus(state.coldClaims());
-    return new Followed(state.lineage(), all, state.lastDelta(), deletedBy, claims);
+    Role now =
+        state.formatVersion() < 4
+            ? role
+            : new Role(state.site().roleSince(), state.site().primary());
+    return new Followed(state.lineage(), all, state.lastDelta(), deletedBy, claims, now);
   }
 
   /** An index that the log has reached. */
@@ -55,7 +70,8 @@ public record Followed(
 
   /** This, once the node has deleted data by the state of an index. */
   public Followed havingDeletedBy(long index) {
-    return new Followed(lineage, recoveries, lastDelta, Math.max(deletedBy, index), coldClaims);
+    return new Followed(
+        lineage, recoveries, lastDelta, Math.max(deletedBy, index), coldClaims, role);
   }
 
   /** Whether the node has followed every recovery of a state, and so is of its time or later. */

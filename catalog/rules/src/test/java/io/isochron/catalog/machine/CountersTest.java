@@ -45,14 +45,26 @@ class CountersTest {
   @Test
   void aRestoreSkipsNumbersButLeavesANarrowSequenceMostOfItsOwn() {
     Sequence sequence = create(DataType.INTEGER, Integer.MAX_VALUE);
-    CatalogState restored =
+    CatalogState restored = restoredAfter(0);
+    assertThat(restored.sequences().counterOf(sequence).last())
+        .isBetween(100_000_000L, 200_000_000L);
+  }
+
+  @Test
+  void aSecondRestoreOfOneBackupPassesTheNumbersOfTheFirst() {
+    Sequence sequence = create(DataType.BIGINT, Long.MAX_VALUE);
+    assertThat(restoredAfter(120).sequences().counterOf(sequence).last())
+        .isGreaterThan(restoredAfter(60).sequences().counterOf(sequence).last() + 60 * 15_000_000L);
+  }
+
+  private CatalogState restoredAfter(long seconds) {
+    return RestoredState.skipping(
         RestoredState.of(
             script.state(),
             new UUID(3, 4),
             List.of(Script.node("row-1")),
             _ -> TableHistory.whole(null, null),
-            _ -> true);
-    assertThat(restored.sequences().counterOf(sequence).last())
-        .isBetween(100_000_000L, 200_000_000L);
+            _ -> true),
+        ChronoUnit.MICROS.between(Instant.EPOCH, script.clock.plusSeconds(seconds)));
   }
 }

@@ -2,220 +2,41 @@ package io.isochron.catalog.member;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.SiteCommand;
 import io.isochron.catalog.SiteCommand.Promote;
-import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Integrity;
-import io.isochron.catalog.machine.Machine;
-import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
-import io.isochron.catalog.machine.RestoredState;
 import io.isochron.catalog.machine.Sites;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Sequence;
-import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
-import io.isochron.catalog.stream.Commit;
-import io.isochron.catalog.stream.StreamMethods;
 import io.isochron.core.bytes.Bytes;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.DataType;
-import io.isochron.core.schema.Schema;
-import io.isochron.testkit.sim.SimDisk;
-import io.isochron.testkit.sim.SimProcess;
-import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.UUID;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two catalogs, one of which replays the stream of the other. */
-class TwoSitesTest {
-  private static final Schema SCHEMA =
-      new Schema(List.of(new Column(6, "id", DataType.BIGINT, true, null)), List.of(6));
-  private static final long FAR = 1L << 51;
-
-  private final SimWorld world = new SimWorld(0);
-  private final Cluster primary =
-      new Cluster(Instant.parse("2027-01-05T12:00:00Z"), "row", "column");
-
-  /** Its clock is an hour behind. */
-  private final Cluster standby =
-      new Cluster(Instant.parse("2027-01-05T11:00:00Z"), "memory", "analytic");
-
-  private final class Cluster {
-    final Replica replica;
-    final StreamServer server;
-    final List<Node> nodes;
-    Instant clock;
-    long index;
-
-    Cluster(Instant clock, String... engines) {
-      this.clock = clock;
-      SimProcess process = world.newProcess(engines[0]);
-      replica = new Replica(new SimDisk(0).mount(), process, 64);
-      server = new StreamServer(replica.feed(), replica.history(), process);
-      nodes =
-          Stream.of("gateway", engines[0], engines[1]).map(it -> Node.of(it, it, it, it)).toList();
-    }
-
-    void start() {
-      for (Node node : state().nodes().values()) {
-        log(new Request.Start(node.name(), node.boot(), index, 0)).accepted();
-      }
-    }
-
-    void become(Replica.Image image) {
-      replica.restore(image, primary.replica::contents);
-      index = Math.max(index, state().index());
-    }
-
-    CatalogState state() {
-      return replica.state();
-    }
-
-    StreamPosition position() {
-      return state().site().upstream().position();
-    }
-
-    List<DeltaRecord> deltas() {
-      return replica.history().after(0, Integer.MAX_VALUE);
-    }
-
-    Outcome log(Request request) {
-      clock = clock.plusMillis(1);
-      return replica.apply(++index, new Entry(clock, request).encode());
-    }
-
-    Outcome attempt(Command command) {
-      return log(
-          new Request.Submit(state().nodes().get("gateway").currentBoot(), index, 0, command));
-    }
-
-    Accepted submit(SiteCommand command) {
-      return attempt(new Command.OfSite(command)).accepted();
-    }
-
-    Outcome define(Command.Definition definition) {
-      return attempt(new Command.As(User.ADMIN, definition));
-    }
-
-    Outcome create(String name) {
-      List<String> engines = nodes.stream().filter(Node::isEngine).map(Node::role).toList();
-      return define(new Command.CreateTable(name, SCHEMA, engines, User.ADMIN, null));
-    }
-
-    Outcome write(int table, int shard) {
-      Command.Open open =
-          new Command.Open(
-              User.ADMIN, new Command.Claim(List.of(table), null, "at " + index, false));
-      Command.Rows rows = new Command.Rows(table, shard, 1, Long.toString(index).getBytes(UTF_8));
-      return attempt(
-          new Command.WriteRows(
-              new Command.OpenLate(open, state().lastDelta()), List.of(rows), null));
-    }
-
-    void recover(long next) {
-      log(new Request.Recover(List.of(), List.of(), List.of(), state().lastDelta(), next))
-          .accepted();
-      start();
-    }
-
-    /** Replays one page, and returns whether it had anything. */
-    boolean replay(Cluster source, int mostDeltas) {
-      var page =
-          source.server.page(source.state(), new StreamMethods.Next(position(), mostDeltas, false));
-      for (StreamMethods.Planned batch : page.batches()) {
-        List<SiteCommand.Carried> commits =
-            batch.begin().commits().stream()
-                .map(it -> new SiteCommand.Carried(it, rowsOf(it, batch)))
-                .toList();
-        SiteCommand replay =
-            new SiteCommand.Replay(batch.begin().from(), commits, batch.begin().purged());
-        submit(replay);
-        assertRefused(SqlState.ROLLED_BACK, () -> submit(replay));
-      }
-      submit(new SiteCommand.ReplayCheckpoint(page.checkpoint()));
-      return !page.batches().isEmpty();
-    }
-
-    void catchUp(Cluster source) {
-      while (replay(source, 1000)) {
-        replica.spill();
-      }
-      assertThat(deltas()).isEqualTo(source.deltas());
-    }
-  }
-
-  private static List<Command.Rows> rowsOf(Commit commit, StreamMethods.Planned batch) {
-    List<Command.Rows> rows = new ArrayList<>();
-    for (StreamMethods.ShardSource shard : batch.shards()) {
-      for (Change change : shard.pending()) {
-        if (change.delta() == commit.delta().delta()) {
-          rows.add(new Command.Rows(shard.span().table(), shard.span().shard(), 1, change.rows()));
-        }
-      }
-    }
-    return rows;
-  }
-
-  private static void assertRefused(SqlState state, Runnable action) {
-    assertThatThrownBy(action::run)
-        .isInstanceOfSatisfying(
-            IsochronException.class, e -> assertThat(e.state()).isEqualTo(state));
-  }
-
-  @BeforeEach
-  void form() {
-    primary.log(new Request.Bootstrap(new UUID(1, 1), primary.nodes)).accepted();
-    primary.start();
-    primary.create("first").accepted();
-    CatalogState snapshot = primary.state();
-    CatalogState restored =
-        RestoredState.of(
-            snapshot,
-            new UUID(2, 2),
-            standby.nodes,
-            id -> snapshot.tables().get(id).history(),
-            _ -> true);
-    standby.become(
-        new Replica.Image(
-            new Machine.Image(Sites.following(restored, StreamPosition.of(snapshot)), Map.of()),
-            primary.replica.snapshot().history()));
-    standby.start();
-  }
-
-  static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 20));
-  }
-
+class TwoSitesTest extends OnTwoCatalogs {
   @ParameterizedTest
   @MethodSource("seeds")
   void aStandbyEndsWithTheSameCatalogHoweverTheStreamIsCut(int seed) {
@@ -394,6 +215,7 @@ class TwoSitesTest {
           Sites.failoverNumber(state, state.lastDelta(), primary.clock.plusSeconds(11), random);
       assertThat(earlier).isGreaterThan(state.lastDelta() + (1L << 40));
       assertThat(later).isEqualTo(earlier + 10_000_000);
+      primary.clock = primary.clock.plusSeconds(11);
       primary.recover(later);
     }
   }
@@ -459,5 +281,21 @@ class TwoSitesTest {
         new Request.InheritDoubts(null, List.of(new ClockDoubts.Span(now, now.plusSeconds(9)))));
     standby.catchUp(primary);
     assertThat(standby.state().clocks().mayMisorder(now, now.plusSeconds(1))).isTrue();
+  }
+
+  @Test
+  void aRestoreOrARecoveryThatKnowsNothingOfAFirstFailoverPassesItsNumbers() {
+    CatalogState state = primary.state();
+    Random random = new Random(1);
+    long taken =
+        Sites.failoverNumber(
+            standby.state(), state.lastDelta(), primary.clock.plusSeconds(1), random);
+    assertThat(standby.submit(new Promote(Promote.Kind.FAILOVER, taken)).delta()).isEqualTo(taken);
+    assertThat(
+            state
+                .gaps()
+                .nextNumber(
+                    state.lastDelta(), state.stampedAt(), primary.clock.plusSeconds(11), random))
+        .isEqualTo(taken + 10_000_000);
   }
 }

@@ -3,6 +3,7 @@ package io.isochron.coordinator.write;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.SiteCommand;
 import io.isochron.catalog.state.Manifest;
+import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.stream.Commit;
@@ -80,7 +81,7 @@ final class ReplayStage implements AutoCloseable {
     gatheredBytes = 0;
   }
 
-  void commit(List<Integer> purged) {
+  void commit(List<Integer> purged, Map<Integer, Sequences.Counter> counters) {
     if (!gathered.isEmpty()) {
       flush();
     }
@@ -97,7 +98,8 @@ final class ReplayStage implements AutoCloseable {
                         from,
                         commit,
                         purged,
-                        new Command.Commit(write, staged, sealing.gather(deadline), null))),
+                        new Command.Commit(write, staged, sealing.gather(deadline), null),
+                        counters)),
             Replayer.PATIENCE);
   }
 

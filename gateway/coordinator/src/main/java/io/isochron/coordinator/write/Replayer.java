@@ -7,6 +7,7 @@ import io.isochron.catalog.LogZones;
 import io.isochron.catalog.SiteCommand;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.stream.Commit;
@@ -48,6 +49,7 @@ public final class Replayer implements Consumer<StreamRecord>, AutoCloseable {
 
   private long heldBytes;
   private @Nullable ReplayStage stage;
+  private StreamRecord.@Nullable Checkpoint ahead;
 
   public Replayer(Writes writes) {
     this.writes = writes;
@@ -73,6 +75,16 @@ public final class Replayer implements Consumer<StreamRecord>, AutoCloseable {
               new Command.OfSite(new SiteCommand.ReplayCheckpoint(checkpoint.newTo(state()))),
               PATIENCE);
     }
+  }
+
+  /** Saves a later checkpoint's counters together with the rows of the batches that follow. */
+  public void takeCountersFrom(StreamRecord.Checkpoint later) {
+    ahead = later;
+  }
+
+  private Map<Integer, Sequences.Counter> movedCounters() {
+    CatalogState state = state();
+    return ahead == null || state.formatVersion() < 4 ? Map.of() : ahead.countersMovedFrom(state);
   }
 
   /** Gives up the batch that has begun, if any. */
@@ -120,7 +132,7 @@ public final class Replayer implements Consumer<StreamRecord>, AutoCloseable {
 
   private void save(StreamRecord.Begin begin) {
     if (stage != null) {
-      stage.commit(begin.purged());
+      stage.commit(begin.purged(), movedCounters());
       return;
     }
     List<SiteCommand.Carried> entry = new ArrayList<>();
@@ -146,7 +158,7 @@ public final class Replayer implements Consumer<StreamRecord>, AutoCloseable {
       } else {
         try (ReplayStage own = new ReplayStage(writes, at, commit, begin.tables())) {
           rows.forEach(own::add);
-          own.commit(begin.purged());
+          own.commit(begin.purged(), movedCounters());
         }
         saved = next;
       }
@@ -179,7 +191,8 @@ public final class Replayer implements Consumer<StreamRecord>, AutoCloseable {
   private void carry(
       StreamPosition from, List<SiteCommand.Carried> entry, StreamRecord.Begin begin) {
     Command replay =
-        new Command.OfSite(new SiteCommand.Replay(from, List.copyOf(entry), begin.purged()));
+        new Command.OfSite(
+            new SiteCommand.Replay(from, List.copyOf(entry), begin.purged(), movedCounters()));
     var _ = writes.commit(begin.tables(), _ -> replay, PATIENCE);
     entry.clear();
   }

@@ -198,6 +198,7 @@ public final class Follower {
       boolean isLatest =
           site != null && (site.takesWrites() || site.isFencedFor(catalog.state().clusterId()));
       progressDue = scheduler.deadline(BETWEEN_REPORTS);
+      var ahead = page.checkpointsBeforeBatches();
       StreamPosition reached =
           reader.read(
               page,
@@ -205,6 +206,7 @@ public final class Follower {
               record -> {
                 if (record instanceof StreamRecord.Begin batch) {
                   BackupHolds.requireKeptBy(batch, catalog.state());
+                  replayer.takeCountersFrom(requireNonNull(ahead.get(batch.from())));
                 }
                 replayer.accept(record);
                 if (isLatest) {

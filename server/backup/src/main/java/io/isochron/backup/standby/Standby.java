@@ -44,9 +44,12 @@ public final class Standby {
   private final ConfigFile own;
   private final SiteReport source;
 
-  /** Refuses unless {@code primary} takes writes. The standby's folder need not exist yet. */
+  /**
+   * Refuses unless {@code primary} takes writes. The standby's folder need not exist yet. The
+   * operator must have made no call, which could raise the primary's format.
+   */
   public Standby(Operator primary, ConfigFile own) {
-    this.primary = primary;
+    this.primary = primary.ofAnotherCluster();
     this.own = own;
     source = primary.ask(OperatorMethods.SITE, Done.DONE);
     if (!source.site().takesWrites()) {

@@ -1,6 +1,5 @@
 package io.isochron.backup.stream;
 
-import io.isochron.catalog.machine.Redefinition;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.stream.Commit;
@@ -67,8 +66,6 @@ public final class RemoteApplier implements Consumer<StreamRecord> {
                 .toList();
         begin.commits().stream()
             .skip(wanted.size())
-            .filter(it -> it.definitions().length > 0)
-            .map(it -> Redefinition.ofCompressed(it.definitions()))
             .forEach(it -> it.formerCounters().forEach(formerCounters::putIfAbsent));
         isInBatch = !wanted.isEmpty();
         if (isInBatch) {

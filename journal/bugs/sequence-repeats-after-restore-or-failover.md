@@ -1,0 +1,11 @@
+# Sequences gave numbers out twice after a restore or a failover
+
+**Found by** reading the code behind a stated limit.
+
+**Cause.** A restore skipped a fixed 2³² numbers, so two restores of one backup gave out the same. A standby got its counters after a page's rows, so one that was promoted between the two could have a narrow sequence behind its own table.
+
+**Fix.** A restore skips by the backup's age too. From version 4, the entry that saves rows saves the counters that have moved. A kept log and a whole backup always have their counters past their rows, so no column has to be scanned.
+
+**Open.** A page lacks the last counter of a sequence that was dropped or set back beyond it (`ReplayedDefinitionsTest.soItHasIfTheSequenceWasSetBackBeyondThatPage`).
+
+**Tests.** `CountersTest.aSecondRestoreOfOneBackupPassesTheNumbersOfTheFirst`, `ReplayedDefinitionsTest.aStandbyThatIsPromotedWithinAPageHasItsSequencePastItsRows`.
