@@ -1,6 +1,6 @@
-# Which of the catalog's limits are bugs
+# Which limits are bugs
 
-Several faults of the catalog and of healing had been written down as limits. Each was looked at again, by a model.
+Many faults had been written down as limits, or as leads that nobody had tried. Models looked at each again.
 
 ## Fixed
 
@@ -10,20 +10,31 @@ Several faults of the catalog and of healing had been written down as limits. Ea
 | Readers see a commit that is in one zone | [Entry](bugs/commit-shown-in-one-zone.md) |
 | `CHECK TABLE` skips a silent node | [Entry](bugs/check-table-skips-silent-node.md) |
 | Purged rows stay in the log after a snapshot's install | [Entry](bugs/dropped-purge-stops-erasure.md) |
-| Cut-off gateways miss what a new one revokes | [In part](bugs/new-gateway-unknown-to-cut-off-ones.md) |
+| Cut-off gateways miss what a new one revokes, though an engine node could tell them | [Entry](bugs/new-gateway-unknown-to-cut-off-ones.md) |
+| A recovery does not see that a silent node has deleted cold files | [Entry](bugs/one-node-knew-of-deleted-cold-files.md) |
+| Archiving on one engine's word loses the right history, though its copy returns | [Entry](bugs/right-history-lost-with-its-copy.md) |
+| A faulty copy's cached answers outlive it | [Entry](bugs/cached-answer-outlives-its-copy.md) |
+| Long rows that no budget counts end a node | [Entry](bugs/lookups-of-long-rows-end-a-node.md) |
+| Ratis raises its term outside the lock of its votes | [Entry](bugs/vote-given-twice-in-a-term.md) |
+| A cursor outlives a view that is dropped and made again | Version 4 uses no id twice: `RightsTest.aReadOfADroppedViewStopsThoughItsNameIsGrantedAgain` |
 
 ## Open, with a test that is expected to fail
-
-None of these was attempted.
 
 | Fault | A fix would need | Test |
 | --- | --- | --- |
 | Without a majority, one dead gateway ends reads of named deltas | `REVOKE` to wait for most nodes | `NoMajorityTest` |
+| Without a majority, a past time cannot be read | Gateways to keep the stamps of deltas | `NoMajorityTest` |
 | A purge frees nothing while a member is down | Giving up that member's folder for recoveries, as a node that is short of room does | `FullNodeTest` |
 | No shard moves off a full node | Placement by sizes | `FullNodeTest` |
 | The state grows with each election | A bound on how old a returning disk may be | `LineageTest` |
+| A table's stages are never released if a second zone lacks its engines | A copy there in another engine. Releasing them would leave acknowledged writes in one zone | `ZoneLossTest` |
+| Queries queue behind one that waits for a move of history | A line that small scans can pass without starving large ones | `RunningScanTest` |
+| The versions of one long row get 53200 on a small node | Scans that resume within a key | `LookupMemoryTest` |
 
-A cluster that is still at version 3 can show a commit that is in one zone, and counts on a full engine node in `could_lose`, since its older nodes could not read what the fixes send. That has no test.
+No fix of those eight was attempted.
+
+A cluster that is still at version 3 can show a commit that is in one zone, counts on a full engine node in `could_lose`, and forgets an unconfirmed fence if the node that sent it dies.
+Its older nodes could not read what the fixes send. That has no test.
 
 ## No fix is possible
 
@@ -32,15 +43,49 @@ In each, two runs look the same to those who must decide, and a promise demands 
 | Limit | The other run |
 | --- | --- |
 | Of three members, one dies and one restarts, and commits stop | The restarted disk is old, and only the dead member has a delta |
-| Gateways and engine nodes that are all cut off serve what a new gateway has revoked | The catalog is down, and they must serve. From its own side they are dead, and must be replaceable |
+| Gateways that are cut off, with every engine node that they reach, serve what a new gateway has revoked | The catalog is down, and they must serve. From its own side they are dead, and must be replaceable |
 | A recovery keeps changes that never committed | They were acknowledged, and all who knew are lost |
-| A recovery loses deltas, revokes and purges that only lost members had | They never happened |
-| Reads by time follow clocks that all step alike | The clocks were corrected |
+| A recovery loses deltas, revokes and purges that only lost members had, and misses deletions that only silent nodes know of | They never happened |
+| Engines that disagree with no majority of families are not repaired | The other family is the wrong one |
+| Reads by time follow clocks that all step alike, or most of which step while all members are down or drift slowly; or a backup of format 2, which has no doubts | The clocks were corrected; the other clock was the wrong one; the stamps were never in doubt |
+| After most clocks step and step back, the times between get 55000 for good | The first step was the correction, and the second the fault |
 | A write commits after its label was found absent | [It is a retry](bugs/20-label-found-absent.md), which must commit |
 | Writes stop while one of two zones is away | The zone that is left is lost next |
 | A table in `row,memory,column` is not archived while `column` is down | The two that share their code share a bug |
 
+Nor can code bring back data whose every copy is gone, as [beyond the stated bounds](../docs/guarantees.md#limits), or answer for a shard before any of its copies has caught up from an old disk.
+
+These ways round were weighed, and each breaks another promise:
+
+| Way | What it breaks |
+| --- | --- |
+| A new gateway revokes nothing until an old one has heard of it | If the old ones are dead, no right can be revoked. Removing them first brings the limit back |
+| A recovery drops the end of the log that no node confirms | A commit is acknowledged before engine nodes hear of it, so that loses a delta which a member still has |
+| A recovery drops what too few members have for it to have committed | A member's disk may be old. And with three members, the one that is left and the lost one are always enough |
+| `REVOKE` and `PURGE` wait for every member | A follower's failure must cost nothing |
+| A recovery needs every engine node | A machine that is lost with a member and an engine node could never be recovered from |
+| A step that every clock takes is doubted too | Reads by time are promised after one, and every suspended laptop would lose them |
+| Nothing is archived while the second copy is down | [One dead node would stop archiving](bugs/48-archive-needs-both-copies.md), and if it never returns its history is gone anyway |
+
 ## Leads that do not hold
 
-A wrong copy that is archived while the right one is away for good loses the right history. But that history was only on the lost node, so it is lost without any archiving too.
-If the node returns, [it keeps its history](bugs/48-archive-needs-both-copies.md).
+| Lead | Why not |
+| --- | --- |
+| A wrong copy is archived while the right one is away for good, and the right history is lost | It was only on the lost node, so it is lost without any archiving too |
+| `RESTRICT` lets a row go where PostgreSQL may refuse | PostgreSQL goes by the order in which it has stored the parents, so the same rows give either result. [Ours is its result](bugs/cascade-passes-restrict.md) for rows stored in key order |
+| Two releases misread each other's packed rows or beacons | The code of neither layout has changed since format 3 |
+| Heaps grow with the indexes of cold files | That cache is bounded, and drops a deleted file's index: `PeriodsTest.theIndexesOfFilesAreKeptOnlyUntilTheirRangeIsRewritten` |
+| Undoing lost deltas, or many rebuilds, hold long rows without bound | The first takes one copy at a time, before the node serves. The number of rebuilds follows the heap (`HostSettings`) |
+| A process takes more than `memory_mb` | That sizes the heap and the rows, as documented. In a container a node sizes itself without it |
+| Commits nearly stop on disks of 12 operations a second | A sync then takes 0.8 s. The guarantees have always given that cost, and no answer was wrong |
+
+## Seen once, and not settled
+
+These have no cause, so no test can show them, and nothing proves them gone.
+
+| Sighting | Since then |
+| --- | --- |
+| All reads stalled for 1 to 3 s beside large deltas, in one run of a benchmark | Not looked for again. Its disk was throttled in some such runs |
+| Two fault tests failed at a load average near 275 | Their seeds fix the faults but not the timing. Both run with a new seed in every CI |
+| A memory node with a heap of 188 MB ran out of it | It ran 12 rebuilds at once, and would now run one large and two small. The same seed then passed 30 minutes. Lookups of long rows could also do that, and are fixed |
+| A record check with seed 77123 met a second undocumented SQLSTATE | Its record and the code were not kept. Three later runs with that seed met none but 53100, which is now documented; the last judged 7,764 errors |

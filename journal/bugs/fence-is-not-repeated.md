@@ -4,8 +4,9 @@
 
 **Cause.** `Scrub.settle` ignored a failed fence, and cleared the caches just once.
 
-**Fix.** It compares and fences again every few seconds until the copy is fenced, agrees or is gone, and clears the caches each time. If the comparing node dies too, the next scrub of that shard begins again.
+**Fix.** It compares and fences again every few seconds until the copy is fenced, agrees or is gone, and clears the caches each time.
+From version 4 the catalog lists the copy until then (`Fences`), so any leader carries on if the comparing node dies.
 
-**Test.** `CachedReadsTest.aFenceThatIsLostIsSentAgain` and the one after it.
+**Test.** `CachedReadsTest.aFenceThatIsLostIsSentAgain` and the two after it.
 
-**Cost.** None.
+**Cost.** One more entry for each fence, and a new component of a node in format 4.

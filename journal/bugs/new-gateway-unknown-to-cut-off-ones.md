@@ -4,8 +4,8 @@
 
 **Cause.** They asked only the gateways that they knew.
 
-**Fix.** They first catch up from an engine node. [What is left](../catalog-limits.md) needs that node to be cut off too.
+**Fix.** They first catch up from every engine node that answers, since the quickest may have lost the catalog too. [What is left](../catalog-limits.md) needs all of those to be cut off.
 
-**Test.** `NoMajorityTest.gatewaysThatAreAllCutOff...`.
+**Test.** `NoMajorityTest.gatewaysThatAreAllCutOff...` and `oneEngineNodeThatFollowsTheCatalogIsEnoughForThat`.
 
-**Cost.** One more round trip for a read without a majority.
+**Cost.** A read without a majority sends a message to each engine node, and the first after one falls silent waits a second.

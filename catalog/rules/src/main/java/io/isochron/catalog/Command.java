@@ -16,6 +16,7 @@ import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Staged;
+import io.isochron.catalog.state.Suspect;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.catalog.state.WriteBasis;
@@ -91,8 +92,18 @@ public sealed interface Command {
   /** Changes nothing but the catalog's time. */
   record Tick() implements Command {}
 
-  /** A copy that others contradict has stopped serving, so gateways drop what they have cached. */
-  record NoteFence() implements Command {}
+  /**
+   * A copy that others contradict has stopped serving, so gateways drop what they have cached.
+   *
+   * @param outvoted copies that every leader is to fence from now on
+   * @param cleared those that need that no longer
+   */
+  record NoteFence(@Since(4) List<Suspect> outvoted, @Since(4) List<Suspect> cleared)
+      implements Command {
+    public NoteFence() {
+      this(List.of(), List.of());
+    }
+  }
 
   /** Concerns a standby or its primary. */
   record OfSite(SiteCommand command) implements Command {}

@@ -101,6 +101,17 @@ final class RightsTest extends WithUsers {
   }
 
   @Test
+  void aReadOfADroppedViewStopsThoughItsNameIsGrantedAgain() throws SQLException {
+    one.run("INSERT INTO # (id) SELECT i FROM generate_series(3, 20000) i");
+    one.run("CREATE VIEW #_v AS TABLE #; GRANT SELECT ON #_v TO #_ann");
+    ann.run("BEGIN; DECLARE c CURSOR FOR TABLE #_v; FETCH 1 FROM c");
+
+    one.run("DROP VIEW #_v; CREATE VIEW #_v AS SELECT 1; GRANT SELECT ON #_v TO #_ann");
+
+    ann.refuses(NOT_PERMITTED, "FETCH ALL FROM c");
+  }
+
+  @Test
   void aWriteWhoseRightWasRevokedCannotCommit() throws SQLException {
     one.run("GRANT WRITE ON # TO #_ann");
     ann.run("BEGIN; UPSERT INTO # VALUES (3, 'c', 30)");

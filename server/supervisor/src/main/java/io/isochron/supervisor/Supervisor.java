@@ -85,6 +85,7 @@ public final class Supervisor {
             watch.poll(catalog.state());
             watch.marks(catalog.state()).forEach(submit);
             takeBacks(catalog.state()).forEach(submit);
+            scrub.resumeFences();
           } else {
             watch.forget();
           }

@@ -185,4 +185,19 @@ class AbsentVoterTest {
           assertThat(historyFloor(scene, scene.holder("column"))).isLessThan(floor);
         });
   }
+
+  @Test
+  void everyEngineNodeCanTellARecoveryThatColdFilesAreGone() {
+    play(
+        scene -> {
+          long absentFrom = scene.replicatedThrough;
+          truncate(scene);
+          assertThat(scene.engineNodes()).allMatch(node -> deletedBy(scene, node) <= absentFrom);
+
+          returnVoter(scene);
+
+          assertThat(coldFiles(scene)).isEmpty();
+          assertThat(scene.engineNodes()).allMatch(node -> deletedBy(scene, node) > absentFrom);
+        });
+  }
 }

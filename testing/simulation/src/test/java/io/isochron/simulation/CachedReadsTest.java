@@ -2,6 +2,7 @@ package io.isochron.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Node;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.read.Scrub;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -231,6 +233,49 @@ class CachedReadsTest {
               .forEach(key -> read(scene, key, scene.catalog.state().lastDelta(), ANY_ENGINE));
           scene.kill(scene.holder("memory"));
           scene.clock.sleep(Duration.ofSeconds(15));
+        });
+  }
+
+  /** The first fencer stays cut off from the node, as if it had died. */
+  @Test
+  void theNextLeaderTakesUpAFenceThatWasLost() {
+    readsAreRightAfter(
+        false,
+        scene -> {
+          scrubLosingTheFence(scene);
+          // Its own scrub then takes minutes to come round.
+          IntStream.range(0, 30).forEach(n -> scene.create("other" + n, List.of("row", "column")));
+          scene.supervised = true;
+          scene.clock.sleep(Duration.ofSeconds(10));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatAFaultyCopyAnsweredIsForgottenWhenItIsLostUncompared(boolean inPlace) {
+    readsAreRightAfter(
+        inPlace,
+        scene -> {
+          scene.supervised = false;
+          String faulty = scene.holder("memory");
+          scene.kill(faulty);
+          scene.node(faulty).disk.wipe();
+          scene.restart(faulty, Scene.Setup.USUAL);
+          scene.clock.sleep(Duration.ofSeconds(5));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatAFaultyCopyAnsweredIsForgottenWhenItIsGivenUpUncompared(boolean inPlace) {
+    readsAreRightAfter(
+        inPlace,
+        scene -> {
+          String faulty = scene.holder("memory");
+          scene.writes.run(
+              new Command.SetEngines(scene.table().id(), List.of("row", "column", "analytic")),
+              Scene.WAIT);
+          scene.await(() -> !scene.table().shards().getFirst().holders().contains(faulty));
         });
   }
 

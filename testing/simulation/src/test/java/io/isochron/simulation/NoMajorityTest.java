@@ -118,11 +118,44 @@ class NoMajorityTest {
 
   @Test
   void gatewaysThatAreAllCutOffLearnFromAnEngineNodeWhatANewOneHasDropped() {
+    aNewGatewaysDropIsHeeded(() -> {});
+  }
+
+  @Test
+  void oneEngineNodeThatFollowsTheCatalogIsEnoughForThat() {
+    List<SimNode> engines = new ArrayList<>(cluster.withRole(Node::isEngine));
+    SimNode following = cluster.withRole(it -> it.role().equals("memory")).getFirst();
+    engines.remove(following);
+    aNewGatewaysDropIsHeeded(
+        () -> {
+          for (SimNode engine : engines) {
+            cut(engine, members);
+            cut(engine, List.of(following));
+          }
+        });
+  }
+
+  @Test
+  void aSilentEngineNodeDoesNotHoldUpEveryRead() {
+    play(
+        () -> {
+          cut(reader, members);
+          cut(reader, List.of(cluster.withRole(it -> it.role().equals("analytic")).getLast()));
+          sql.runOn(reader, AT_2 + " WHERE k = 1");
+          long began = clock.nanoTime();
+
+          assertThat(sql.runOn(reader, AT_2 + " WHERE k = 1")).containsExactly("20");
+          assertThat(Duration.ofNanos(clock.nanoTime() - began)).isLessThan(Duration.ofMillis(500));
+        });
+  }
+
+  private void aNewGatewaysDropIsHeeded(Runnable otherCuts) {
     play(
         () -> {
           sql.runOn(other, "CREATE VIEW old AS " + AT_2);
           assertThat(sql.runOn(reader, "SELECT v FROM old")).containsExactly("20");
           gateways.forEach(gateway -> cut(gateway, members));
+          otherCuts.run();
           SimNode added = cluster.add(Node.GATEWAY);
           Futures.join(cluster.log.seat(added.member)).accepted();
           cluster.start(added);
@@ -147,6 +180,30 @@ class NoMajorityTest {
           other.crash(SimDisk.Crash.PROCESS);
           try {
             answers.addAll(sql.runOn(reader, AT_2));
+          } catch (IsochronException e) {
+            answers.add(e.getMessage());
+          }
+        });
+    assertThat(answers).containsExactly("20");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the catalog's leader finds the delta of a time",
+      withExceptions = AssertionError.class)
+  void aPastTimeIsReadWithoutAMajority() {
+    List<String> answers = new ArrayList<>();
+    play(
+        () -> {
+          String query =
+              "SELECT v FROM t FOR SYSTEM_TIME AS OF TIMESTAMPTZ '%s'"
+                  .formatted(
+                      sql.runOn(reader, "SELECT committed_at::text FROM sys.deltas WHERE delta = 2")
+                          .getFirst());
+          var _ = sql.runOn(reader, query);
+          cut(reader, members);
+          try {
+            answers.addAll(sql.runOn(reader, query));
           } catch (IsochronException e) {
             answers.add(e.getMessage());
           }

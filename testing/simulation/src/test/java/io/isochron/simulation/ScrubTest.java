@@ -3,12 +3,16 @@ package io.isochron.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.catalog.Command;
 import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +85,52 @@ class ScrubTest {
 
   @Test
   void theRightCopyDropsNoHistoryThatAnEngineWithABugArchivedInItsAbsence() {
+    theRightHistoryOutlasts(scene -> scene.restart(scene.holder("column"), Scene.Setup.USUAL));
+  }
+
+  @Test
+  void thatHistoryMovesWithItsCopy() {
+    theRightHistoryOutlasts(
+        scene -> {
+          String node = scene.holder("column");
+          scene.restart(node, Scene.Setup.USUAL);
+          scene.clock.sleep(Duration.ofSeconds(5));
+          scene.supervised = false;
+          place(scene, holders -> holders.add(node.equals("column-1") ? "column-2" : "column-1"));
+          scene.clock.sleep(MANY_SCRUBS);
+          place(scene, holders -> holders.remove(node));
+        });
+  }
+
+  private static void place(Scene scene, Consumer<List<String>> change) {
+    List<String> before = scene.table().shards().getFirst().holders();
+    List<String> after = new ArrayList<>(before);
+    change.accept(after);
+    Command.Move move = new Command.Move(scene.table().id(), 0, before, after);
+    scene.catalog.submit(new Command.Place(List.of(move)), scene.clock.deadline(Scene.WAIT));
+  }
+
+  @Test
+  void thatHistoryStaysThoughItsCopyReturnsBehindWhileTheColdStoreIsAway() {
+    theRightHistoryOutlasts(
+        scene -> {
+          long missed = scene.upsert(KEYS, PAYLOAD_BYTES);
+          long[] through = new long[Shards.DEFAULT];
+          through[0] = missed;
+          scene.clock.sleep(Duration.ofSeconds(5));
+          scene.catalog.submit(
+              new Command.Release(scene.table().id(), through), scene.clock.deadline(Scene.WAIT));
+          scene.archive(missed);
+          scene.clock.sleep(MANY_SCRUBS);
+          scene.cold.away = true;
+          scene.restart(scene.holder("column"), Scene.Setup.USUAL);
+          scene.clock.sleep(MANY_SCRUBS);
+          scene.cold.away = false;
+        });
+  }
+
+  /** Has a wrong engine archive some versions while the right one is down, and then a return. */
+  private static void theRightHistoryOutlasts(Consumer<Scene> itsReturn) {
     Scene.play(
         List.of("row", "column"),
         scene -> {
@@ -96,11 +146,13 @@ class ScrubTest {
           List<String> versions = scene.versions("column", true);
           scene.kill(scene.holder("column"));
           scene.archive(last);
-          scene.restart(scene.holder("column"), Scene.Setup.USUAL);
+          itsReturn.accept(scene);
           scene.clock.sleep(MANY_SCRUBS);
 
           scene.cold.away = true;
-          assertThat(scene.versions("column", true)).isEqualTo(versions);
+          assertThat(scene.versions("column", true))
+              .filteredOn(version -> !version.endsWith("@" + (last + 1)))
+              .isEqualTo(versions);
           assertThatThrownBy(() -> scene.versions("row", true)).hasMessageContaining("cold store");
         });
   }

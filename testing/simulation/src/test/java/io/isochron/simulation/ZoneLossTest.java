@@ -9,11 +9,13 @@ import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimWorld;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Losing zones. In the scenes, zone b has the analytic nodes, and zone a a shard's first three
@@ -64,6 +66,24 @@ class ZoneLossTest {
               .hasMessageContaining("two zones");
           assertThat(scene.catalog.state().lastDelta()).isEqualTo(before);
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a table's own engines get copies, so its stages are all that a second zone has",
+      withExceptions = AssertionError.class)
+  void stagesAreReleasedThoughANewZoneLacksTheTablesEngines() {
+    List<Long> staged = new ArrayList<>();
+    Scene.play(
+        List.of("row", "column"),
+        node -> node.equals("analytic-3") ? "b" : "a",
+        scene -> {
+          scene.add("analytic", 3);
+          scene.upsert(Scene.keys(400), 1000);
+          scene.clock.sleep(Duration.ofMinutes(1));
+          staged.addAll(scene.catalog.state().stages().keySet());
+        });
+    assertThat(staged).isEmpty();
   }
 
   @Test

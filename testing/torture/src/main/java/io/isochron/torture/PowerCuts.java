@@ -3,6 +3,7 @@ package io.isochron.torture;
 import static io.isochron.torture.faults.Rig.CATALOG;
 import static io.isochron.torture.faults.Rig.except;
 
+import io.isochron.config.ClusterConfig;
 import io.isochron.torture.clients.Auditor;
 import io.isochron.torture.clients.Broken;
 import io.isochron.torture.clients.Traffic;
@@ -40,7 +41,7 @@ final class PowerCuts {
   static void play(Run run) throws IOException, SQLException {
     Map<String, Integer> nodes = new HashMap<>(Map.of(CATALOG, 5));
     nodes.putAll(run.options.nodes);
-    Rig rig = run.layOut(run.configure(nodes, node -> node).startingWithMemberAbsent(), true);
+    Rig rig = run.layOut(nodes, true, node -> node);
     try (PowerSupply power = new PowerSupply(rig)) {
       power.mountDisks();
       rig.up();
@@ -63,6 +64,12 @@ final class PowerCuts {
     rig.run("CREATE TABLE IF NOT EXISTS probe (k INT PRIMARY KEY)");
     long end = System.nanoTime() + Duration.ofSeconds(run.options.seconds).toNanos();
     try (var _ = Traffic.all(trial, run.random)) {
+      awaitCommits();
+      cutAllAndRollBackTwo();
+      rig.mend();
+      auditor.awaitHealed();
+      // The first of the faults starts every member anew.
+      rig.reconfigure(ClusterConfig::startingWithMemberAbsent);
       int turn = 0;
       do {
         awaitCommits();
@@ -71,6 +78,15 @@ final class PowerCuts {
         auditor.awaitHealed();
       } while (System.nanoTime() - end < 0);
     }
+  }
+
+  /** By default a start waits for every member, and so outlives two old disks. */
+  private void cutAllAndRollBackTwo() {
+    String old = withSavedDisk(anyVoterBut());
+    List<String> two = List.of(old, withSavedDisk(anyVoterBut(old)));
+    power.cut(rig.nodes());
+    two.forEach(power::rollBack);
+    requireWritesOnceStarted("all", rig.nodes());
   }
 
   private void cutAllAndLoseAMember() {

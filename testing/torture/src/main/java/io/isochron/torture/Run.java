@@ -67,11 +67,6 @@ final class Run implements AutoCloseable {
   /** The same, but starts nothing. */
   Rig layOut(Map<String, Integer> nodes, boolean proxies, UnaryOperator<NodeConfig> change)
       throws IOException {
-    return layOut(configure(nodes, change), proxies);
-  }
-
-  ClusterConfig configure(Map<String, Integer> nodes, UnaryOperator<NodeConfig> change)
-      throws IOException {
     Map<String, Integer> shape =
         new HashMap<>(Map.of("row", 1, "column", 1, "memory", 1, "analytic", 1));
     shape.putAll(nodes);
@@ -79,10 +74,6 @@ final class Run implements AutoCloseable {
     for (NodeConfig node : config.nodes()) {
       config = config.with(change.apply(node.withMemoryMb(options.memoryMb())));
     }
-    return config;
-  }
-
-  Rig layOut(ClusterConfig config, boolean proxies) throws IOException {
     rig = new Rig(folder.resolve("cluster"), config, proxies, this::note);
     return rig;
   }

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class PowerCutsTest extends TortureRuns {
   @Test
-  void fourOfFiveMembersServeAgainAfterAPowerCutThoughOneHasAnOldDisk() {
+  void membersWithOldDisksServeAgainAfterAPowerCutUnderEitherGate() {
     assumeTrue(
         System.getenv("CI") != null || Files.isWritable(Path.of("/dev/loop-control")),
         "mounting the nodes' disks needs Linux and root");

@@ -30,6 +30,11 @@ record RequestScheduler(Scheduler node) implements Scheduler {
   }
 
   @Override
+  public int cores() {
+    return node.cores();
+  }
+
+  @Override
   public int threads(Pool pool) {
     return node.threads(pool);
   }

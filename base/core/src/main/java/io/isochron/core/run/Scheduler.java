@@ -50,6 +50,11 @@ public interface Scheduler {
     void cancel();
   }
 
+  /** How many cores the machine has. */
+  default int cores() {
+    return 2;
+  }
+
   /** How many tasks of a pool can run at once. */
   default int threads(Pool pool) {
     return 2;

@@ -36,6 +36,9 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   /** A report's task has 40 MB, and all of them together may have a quarter of the heap. */
   private static final long REPORT_THREAD_BYTES = 160 << 20;
 
+  /** No budget counts what a lookup reads, and it may hold the longest row several times over. */
+  private static final long LOOKUP_THREAD_BYTES = 128 << 20;
+
   private static final List<Pool> BULK_POOLS =
       List.of(Pool.WRITE, Pool.SYNC, Pool.QUERY, Pool.REPORT);
 
@@ -50,6 +53,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   private final Consumer<Throwable> halt;
   private final Consumer<Throwable> report;
   private final Map<Pool, ThreadPoolExecutor> pools = new EnumMap<>(Pool.class);
+  private final int cores;
   private final ScheduledThreadPoolExecutor timers;
   private final LullCollector collector =
       new LullCollector(this::activity, () -> running(Pool.BACKGROUND));
@@ -74,6 +78,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
       Cores placement,
       Consumer<Throwable> halt,
       Consumer<Throwable> report) {
+    this.cores = cores;
     this.halt = halt;
     this.report = report;
     timers = new ScheduledThreadPoolExecutor(1, threads("timer", placement, Duty.CONTROL));
@@ -82,7 +87,9 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     for (Pool pool : Pool.values()) {
       int size =
           switch (pool) {
-            case LOOKUP -> Math.max(2, cores);
+            case LOOKUP ->
+                Math.clamp(
+                    Runtime.getRuntime().maxMemory() / LOOKUP_THREAD_BYTES, 2, Math.max(2, cores));
             case QUERY ->
                 Math.clamp(
                     Runtime.getRuntime().maxMemory() / QUERY_THREAD_BYTES, 2, Math.max(2, cores));
@@ -177,6 +184,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
               placement.place(duty);
               work.run();
             });
+  }
+
+  @Override
+  public int cores() {
+    return cores;
   }
 
   @Override

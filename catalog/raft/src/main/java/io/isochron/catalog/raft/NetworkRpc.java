@@ -221,6 +221,9 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
     RequestVoteReplyProto reply = raft.requestVote(request);
     machine.syncNames();
     pace.voted(began);
+    if (reply.getServerReply().getSuccess() && !voteCount.giveAway(request.getCandidateTerm())) {
+      throw new IOException("this member has led that term");
+    }
     return reply;
   }
 

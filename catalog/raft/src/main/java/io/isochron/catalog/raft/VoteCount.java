@@ -12,7 +12,7 @@ import org.apache.ratis.server.leader.LeaderState;
 /**
  * Counts this member's votes apart from Ratis. There, an election's thread that stalls after its
  * count makes the member lead in whatever term it is next a candidate in, which may be another
- * leader's. Thread-safe.
+ * leader's. It may also vote for itself and for another in one term. Thread-safe.
  */
 final class VoteCount {
   private final String self;
@@ -22,6 +22,11 @@ final class VoteCount {
   private long term = -1;
 
   private final Set<String> electors = new HashSet<>();
+
+  /** The latest term in which this member has voted for another, and the latest that it has led. */
+  private long givenAway = -1;
+
+  private long led = -1;
 
   /** Each is judged once, as it begins, since the term and the voters may change under it. */
   private final Set<LeaderState> approved = Collections.newSetFromMap(new WeakHashMap<>());
@@ -41,6 +46,12 @@ final class VoteCount {
     }
   }
 
+  /** Before this member sends its vote to another. Returns whether it may. */
+  synchronized boolean giveAway(long inTerm) {
+    givenAway = Math.max(givenAway, inTerm);
+    return inTerm != led;
+  }
+
   /**
    * Before this member sends anything as the leader. Ends this run of Raft unless it was elected.
    */
@@ -57,10 +68,11 @@ final class VoteCount {
   /** A lone voter that is adding a second needs no vote but its own. */
   private synchronized boolean hasWon(LeaderState leader, long inTerm, Voters voters) {
     if (voters.former().keySet().equals(Set.of(self))
-        || voters
-            .names()
-            .carries(it -> it.equals(self) || (inTerm == term && electors.contains(it)))) {
-      approved.add(leader);
+        || inTerm != givenAway
+            && voters
+                .names()
+                .carries(it -> it.equals(self) || (inTerm == term && electors.contains(it)))) {
+      led = approved.add(leader) ? inTerm : led;
     }
     return approved.contains(leader);
   }

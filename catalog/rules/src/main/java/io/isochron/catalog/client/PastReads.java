@@ -12,9 +12,13 @@ import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,13 +37,15 @@ final class PastReads {
   private static final Logger LOG = LoggerFactory.getLogger(PastReads.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final int MOST_CATCH_UPS = 3;
-  private static final int ENGINE_NODES_ASKED = 3;
 
   private final Network network;
   private final Scheduler scheduler;
   private final CatalogMirror mirror;
   private final FreshReads freshReads;
   private final String self;
+
+  /** The engine nodes that failed to answer last time. They are asked, but not waited for. */
+  private final Set<String> unreachable = ConcurrentHashMap.newKeySet();
 
   /** Until then, reads do not wait for the catalog first. */
   private volatile Deadline silence;
@@ -121,23 +127,25 @@ final class PastReads {
 
   /** One that still follows the catalog knows of the gateways that have been added since. */
   private void askEngineNodes() {
-    CompletableFuture<Runnable> first = new CompletableFuture<>();
-    mirror.state().nodes().values().stream()
-        .filter(node -> node.isEngine() && node.up())
-        .limit(ENGINE_NODES_ASKED)
-        .forEach(
-            node ->
-                Futures.when(
-                    network.call(node.address(), CatalogMethods.KNOWN, Done.DONE, TIMEOUT),
-                    theirs -> first.complete(() -> catchUp(node, theirs)),
-                    _ -> {}));
-    try {
-      if (scheduler.awaitDone(first, TIMEOUT)) {
-        Futures.join(first).run();
+    Map<Node, CompletableFuture<Known>> answers = new LinkedHashMap<>();
+    for (Node node : mirror.state().nodes().values()) {
+      if (node.isEngine() && !node.address().isEmpty()) {
+        CompletableFuture<Known> answer =
+            network.call(node.address(), CatalogMethods.KNOWN, Done.DONE, TIMEOUT);
+        Futures.when(
+            answer, _ -> unreachable.remove(node.name()), _ -> unreachable.add(node.name()));
+        answers.put(node, answer);
       }
-    } catch (IsochronException e) {
-      LOG.debug("An engine node has not passed on its entries: {}", e.getMessage());
     }
+    answers.keySet().removeIf(node -> unreachable.contains(node.name()));
+    answers.forEach(
+        (node, answer) -> {
+          try {
+            catchUp(node, Futures.join(answer));
+          } catch (IsochronException e) {
+            LOG.debug("{} has not passed on its entries: {}", node.name(), e.getMessage());
+          }
+        });
   }
 
   /** A node of another cluster or from after a recovery has no entries that continue these. */

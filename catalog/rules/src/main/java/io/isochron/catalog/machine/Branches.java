@@ -221,7 +221,9 @@ public final class Branches {
         TreePVector.from(branch.events().subList(0, to.events())),
         branch.created());
     // What the branch had given up since the savepoint has kept nothing from other writes.
-    Integrity.requireNoWorse(draft, seenBy(draft.state(), write.id()));
+    if (draft.entryFormat >= 4) {
+      Integrity.requireNoWorse(draft, seenBy(draft.state(), write.id()));
+    }
   }
 
   private static OpenWrite own(Draft draft, Boot sender, long id, long step) {

@@ -70,13 +70,16 @@ public final class Machine {
     return step;
   }
 
-  /** Every member meets a bug in a rule, and again at each start, so it must stop none. */
+  /**
+   * Every member meets a bug in a rule, and again at each start, so it must stop none. A full stack
+   * or heap is one member's own trouble: the others may have accepted the entry.
+   */
   private Step runRules(long index, Entry entry) {
     try {
       return Rules.apply(state, index, entry, this::labelled);
     } catch (IsochronException ownTrouble) {
       throw ownTrouble;
-    } catch (RuntimeException | StackOverflowError bug) {
+    } catch (RuntimeException bug) {
       LOG.error("Entry {} met a bug in the catalog's rules, and is refused", index, bug);
       return unchanged(
           Outcome.refused(

@@ -112,7 +112,7 @@ public final class Rules {
       case Command.RewindBranch rewind -> Branches.rewind(draft, sender, rewind);
       case Command.CommitBranch commit -> Branches.commitAlone(draft, sender, commit);
       case Command.Tick _ -> {}
-      case Command.NoteFence _ -> draft.lastFence = draft.index;
+      case Command.NoteFence note -> Fences.note(draft, note);
       case Command.Open open -> Writes.open(draft, sender, open);
       case Command.OpenLate late -> Writes.openLate(draft, sender, late);
       case Command.Extend extend -> WriteParts.extend(draft, sender, extend);

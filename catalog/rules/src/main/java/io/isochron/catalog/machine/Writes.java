@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -279,7 +280,8 @@ final class Writes {
     if (draft.entryFormat >= 4) {
       IngestLabels.tableOf(draft.before, label).ifPresent(it -> rights.requireAnyChange(it.id()));
     }
-    if (committed.isPresent() && !rights.seesLabel(committed.get())) {
+    Predicate<DeltaRecord> isShown = draft.entryFormat >= 4 ? rights::seesLabel : rights::sees;
+    if (committed.isPresent() && !isShown.test(committed.get())) {
       throw foreign(label);
     }
     if (committed.isPresent()) {

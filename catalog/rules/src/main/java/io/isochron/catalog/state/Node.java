@@ -1,6 +1,7 @@
 package io.isochron.catalog.state;
 
 import io.isochron.core.bytes.Since;
+import java.util.List;
 
 /**
  * A member of the cluster.
@@ -17,6 +18,7 @@ import io.isochron.core.bytes.Since;
  * @param spare a catalog member that stands by, with no log and no vote, to replace one that is
  *     away
  * @param newestFormat that of the release with which it last started; 0 if it has not said
+ * @param suspects its outvoted copies that are not known to be fenced
  */
 public record Node(
     String name,
@@ -29,13 +31,14 @@ public record Node(
     boolean up,
     boolean leaving,
     @Since(3) boolean spare,
-    @Since(3) int newestFormat) {
+    @Since(3) int newestFormat,
+    @Since(4) List<Suspect> suspects) {
   public static final String CATALOG = "catalog";
   public static final String GATEWAY = "gateway";
 
   /** A node that has never started. */
   public static Node of(String name, String role, String address, String machine) {
-    return new Node(name, role, address, machine, "", true, 0, false, false, false, 0);
+    return new Node(name, role, address, machine, "", true, 0, false, false, false, 0, List.of());
   }
 
   public boolean isEngine() {
@@ -55,34 +58,96 @@ public record Node(
 
   public Node withRun(long newBoot, boolean isUp) {
     return new Node(
-        name, role, address, machine, zone, durable, newBoot, isUp, leaving, spare, newestFormat);
+        name,
+        role,
+        address,
+        machine,
+        zone,
+        durable,
+        newBoot,
+        isUp,
+        leaving,
+        spare,
+        newestFormat,
+        suspects);
   }
 
   public Node withNewestFormat(int format) {
-    return new Node(name, role, address, machine, zone, durable, boot, up, leaving, spare, format);
+    return new Node(
+        name, role, address, machine, zone, durable, boot, up, leaving, spare, format, suspects);
   }
 
   public Node inZone(String newZone) {
     return new Node(
-        name, role, address, machine, newZone, durable, boot, up, leaving, spare, newestFormat);
+        name,
+        role,
+        address,
+        machine,
+        newZone,
+        durable,
+        boot,
+        up,
+        leaving,
+        spare,
+        newestFormat,
+        suspects);
   }
 
   public Node withDurability(boolean isDurable) {
     return new Node(
-        name, role, address, machine, zone, isDurable, boot, up, leaving, spare, newestFormat);
+        name,
+        role,
+        address,
+        machine,
+        zone,
+        isDurable,
+        boot,
+        up,
+        leaving,
+        spare,
+        newestFormat,
+        suspects);
   }
 
   public Node withoutAddress() {
-    return new Node(name, role, "", machine, zone, durable, boot, up, leaving, spare, newestFormat);
+    return new Node(
+        name, role, "", machine, zone, durable, boot, up, leaving, spare, newestFormat, suspects);
   }
 
   public Node asLeaving() {
     return new Node(
-        name, role, address, machine, zone, durable, boot, up, true, spare, newestFormat);
+        name, role, address, machine, zone, durable, boot, up, true, spare, newestFormat, suspects);
   }
 
   public Node asSpare(boolean isSpare) {
     return new Node(
-        name, role, address, machine, zone, durable, boot, up, leaving, isSpare, newestFormat);
+        name,
+        role,
+        address,
+        machine,
+        zone,
+        durable,
+        boot,
+        up,
+        leaving,
+        isSpare,
+        newestFormat,
+        suspects);
+  }
+
+  public Node withSuspects(List<Suspect> outvoted) {
+    return new Node(
+        name,
+        role,
+        address,
+        machine,
+        zone,
+        durable,
+        boot,
+        up,
+        leaving,
+        spare,
+        newestFormat,
+        outvoted);
   }
 }

@@ -45,4 +45,16 @@ class FaultyRuleTest {
     assertThatThrownBy(() -> apply(machine, 100, Script.open("label")))
         .hasRootCauseMessage("bad sector");
   }
+
+  @Test
+  void oneMembersFullStackIsNoRefusal() {
+    Machine machine =
+        machine(
+            _ -> {
+              throw new StackOverflowError();
+            });
+
+    assertThatThrownBy(() -> apply(machine, 100, Script.open("label")))
+        .isInstanceOf(StackOverflowError.class);
+  }
 }

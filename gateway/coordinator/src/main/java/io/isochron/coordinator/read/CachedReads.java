@@ -213,7 +213,7 @@ public final class CachedReads {
   }
 
   private void refresh(Table table, int shard, long delta, List<byte[]> keys) {
-    RowCache.Ticket ticket = RowCache.Ticket.now(peers);
+    RowCache.Ticket ticket = RowCache.Ticket.now(peers, table.id(), List.of(shard));
     List<StoredRow> rows =
         Futures.join(
                 reads.lookup(table, shard, delta, keys, ReplyRoom.LIGHT, WITHOUT_WAITING, _ -> {}))

@@ -78,7 +78,7 @@ final class LocalCopies {
 
   /** A key's stored row at a delta, or null if a node must be asked. */
   @Nullable StoredRow find(Table table, int shard, long delta, byte[] key, ChangedKeys changes) {
-    View view = viewFor(table, shard, delta, Ticket.now(peers));
+    View view = viewFor(table, shard, delta);
     if (view == null) {
       return null;
     }
@@ -103,11 +103,10 @@ final class LocalCopies {
       long delta,
       MappedCopy.Prefix prefix,
       ChangedKeys changes) {
-    Ticket now = Ticket.now(peers);
     int slot = ChangedKeys.slotOf(table, prefix);
     List<MappedCopy> copies = new ArrayList<>(numbers.size());
     for (int shard : numbers) {
-      View view = viewFor(table, shard, delta, now);
+      View view = viewFor(table, shard, delta);
       if (view == null || !changes.areUnchanged(table, shard, slot, view.delta, delta)) {
         // One shard at a time, since a single one on another machine makes the rest of no use.
         missed(table, shard, delta);
@@ -137,7 +136,8 @@ final class LocalCopies {
   }
 
   /** A layout of a delta no later than this one, which is renewed before it runs out. */
-  private @Nullable View viewFor(Table table, int shard, long delta, Ticket now) {
+  private @Nullable View viewFor(Table table, int shard, long delta) {
+    Ticket now = Ticket.now(peers, table.id(), List.of(shard));
     Local local = shards.get(new CopyId(table.id(), shard));
     View view = local == null ? null : local.view;
     if (view == null || view.delta > delta || !view.ticket.isValidAt(now)) {
@@ -182,7 +182,7 @@ final class LocalCopies {
     Node node = holders.get(Math.floorMod(local.turn, holders.size()));
     View before = local.view;
     MappedCopy earlier = before == null ? null : before.copy;
-    Ticket began = Ticket.now(peers);
+    Ticket began = Ticket.now(peers, id.table(), List.of(id.shard()));
     ReadCalls.LayoutOf request =
         new ReadCalls.LayoutOf(id, needed, earlier == null ? new long[0] : earlier.partIds());
     Futures.when(

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.bytes.Hash;
@@ -11,6 +13,7 @@ import io.isochron.nodeapi.Peers;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -25,7 +28,7 @@ final class RowCache {
   /** A kind of read, and how its answers are packed. */
   record Kind<V>(int number, Codec<V> codec, Predicate<V> isWorthKeeping) {}
 
-  /** A faulty copy that is moved or lost before it is ever compared is never fenced. */
+  /** A faulty copy that is put right in place before it is ever compared is never fenced. */
   static final Duration LONGEST_KEPT = Duration.ofMinutes(1);
 
   private static final int ENTRY_BYTES = 320;
@@ -71,14 +74,29 @@ final class RowCache {
     }
   }
 
-  /** Taken before an engine is asked, so that an answer on its way does not survive a fence. */
-  record Ticket(long lastFence, long nanoTime) {
-    static Ticket now(Peers peers) {
-      return new Ticket(peers.catalog().state().lastFence(), peers.scheduler().nanoTime());
+  /**
+   * Taken before an engine is asked, so that no answer outlives the copy that gave it, whether that
+   * is fenced, moved or lost.
+   *
+   * @param holders a hash of those of the shards that are read
+   */
+  record Ticket(long lastFence, Map<String, Node> nodes, int holders, long nanoTime) {
+    static Ticket now(Peers peers, int table, List<Integer> shards) {
+      CatalogState state = peers.catalog().state();
+      Table placed = state.tables().get(table);
+      int holders = 0;
+      for (int i = 0; placed != null && i < shards.size(); i++) {
+        holders = 1_000_003 * holders + placed.shards().get(shards.get(i)).holders().hashCode();
+      }
+      return new Ticket(state.lastFence(), state.nodes(), holders, peers.scheduler().nanoTime());
     }
 
+    @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
     boolean isValidAt(Ticket now) {
-      return lastFence == now.lastFence && now.nanoTime - nanoTime < LONGEST_KEPT.toNanos();
+      return lastFence == now.lastFence
+          && nodes == now.nodes
+          && holders == now.holders
+          && now.nanoTime - nanoTime < LONGEST_KEPT.toNanos();
     }
 
     boolean endsSoonAfter(Ticket now) {
@@ -122,7 +140,7 @@ final class RowCache {
       int slot,
       Supplier<CompletableFuture<V>> fetch) {
     Key key = new Key(kind.number, table.id(), read);
-    Ticket now = Ticket.now(peers);
+    Ticket now = Ticket.now(peers, table.id(), shards);
     Entry entry = entries.getIfPresent(key);
     if (entry != null && suits(entry, table, delta, now)) {
       if (holdsThrough(entry, table, delta, shards, slot)) {

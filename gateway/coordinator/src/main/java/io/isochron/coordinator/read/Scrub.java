@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Suspect;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.KeyRange;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
@@ -24,13 +26,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,15 +53,18 @@ public final class Scrub {
   private final Peers peers;
   private int turn;
 
-  private record Suspect(CopyId id, String node) {}
-
-  /** The outvoted copies that are not known to be fenced. */
+  /** The outvoted copies that this process keeps trying to fence. */
   private final Set<Suspect> pursued = ConcurrentHashMap.newKeySet();
 
   public Scrub(Peers peers) {
     this.peers = peers;
     turn =
         peers.scheduler().random().nextInt(1 << 20); // Leaders that change often still cover all.
+  }
+
+  /** Takes up the fences that others have begun, since those may have died. */
+  public void resumeFences() {
+    peers.catalog().state().nodes().values().forEach(it -> it.suspects().forEach(this::pursue));
   }
 
   public void compareNextShard() {
@@ -127,18 +133,21 @@ public final class Scrub {
       return;
     }
     LOG.error("{}; fencing the minority", finding);
-    Stream<Node> outvoted =
-        camps.stream().flatMap(List::stream).filter(node -> !believed.contains(node));
     HealthCalls.Fence fence = new HealthCalls.Fence(id, finding);
-    outvoted
-        .map(
-            it ->
-                peers
-                    .call(it, HealthCalls.FENCE, fence, TIMEOUT)
-                    .exceptionally(_ -> pursue(new Suspect(id, it.name()))))
-        .toList()
-        .forEach(Futures::join);
-    noteFence();
+    Map<Suspect, CompletableFuture<Done>> sent = new LinkedHashMap<>();
+    for (Node node : camps.stream().flatMap(List::stream).toList()) {
+      if (!believed.contains(node)) {
+        Suspect suspect = new Suspect(id.table(), id.shard(), node.name());
+        sent.put(
+            suspect,
+            peers
+                .call(node, HealthCalls.FENCE, fence, TIMEOUT)
+                .exceptionally(_ -> pursue(suspect)));
+      }
+    }
+    noteFence(List.copyOf(sent.keySet()), List.of());
+    sent.values().forEach(Futures::join);
+    noteFence(List.of(), sent.keySet().stream().filter(it -> !pursued.contains(it)).toList());
   }
 
   /**
@@ -149,13 +158,13 @@ public final class Scrub {
     if (pursued.add(suspect)) {
       new RetryingTask(
               peers.scheduler(),
-              "fencing a copy on " + suspect.node,
+              "fencing a copy on " + suspect.node(),
               () -> {
                 boolean mayServe;
                 do {
                   peers.scheduler().sleep(TIMEOUT);
                   mayServe = fenceAgain(suspect);
-                  noteFence();
+                  noteFence(List.of(), mayServe ? List.of() : List.of(suspect));
                   awaitReturn(suspect);
                 } while (mayServe);
                 pursued.remove(suspect);
@@ -171,10 +180,14 @@ public final class Scrub {
     }
   }
 
+  private static CopyId copyOf(Suspect suspect) {
+    return new CopyId(suspect.table(), suspect.shard());
+  }
+
   private static Optional<Node> holder(CatalogState state, Suspect suspect) {
-    return state.tables().containsKey(suspect.id.table())
-        ? Peers.holders(state, suspect.id).stream()
-            .filter(it -> it.name().equals(suspect.node))
+    return state.tables().containsKey(suspect.table())
+        ? Peers.holders(state, copyOf(suspect)).stream()
+            .filter(it -> it.name().equals(suspect.node()))
             .findAny()
         : Optional.empty();
   }
@@ -183,12 +196,12 @@ public final class Scrub {
   private boolean fenceAgain(Suspect suspect) {
     CatalogState state = peers.catalog().state();
     Node node = holder(state, suspect).orElse(null);
-    if (node == null || isFenced(node, suspect.id)) {
+    if (node == null || isFenced(node, copyOf(suspect))) {
       return false;
     }
-    Table table = requireNonNull(state.tables().get(suspect.id.table()));
-    Collection<List<Node>> camps = camps(state, table, suspect.id.shard());
-    settle(suspect.id, table.shards().get(suspect.id.shard()).released(), camps);
+    Table table = requireNonNull(state.tables().get(suspect.table()));
+    Collection<List<Node>> camps = camps(state, table, suspect.shard());
+    settle(copyOf(suspect), table.shards().get(suspect.shard()).released(), camps);
     return camps.size() != 1
         || camps.stream().noneMatch(camp -> camp.size() > 1 && camp.contains(node));
   }
@@ -203,7 +216,9 @@ public final class Scrub {
   }
 
   /** Each node does this too, in case it fences late. But it may die first. */
-  private void noteFence() {
-    peers.catalog().submit(new Command.NoteFence(), peers.scheduler().deadline(CATALOG_PATIENCE));
+  private void noteFence(List<Suspect> outvoted, List<Suspect> cleared) {
+    Command note =
+        Format.written() >= 4 ? new Command.NoteFence(outvoted, cleared) : new Command.NoteFence();
+    peers.catalog().submit(note, peers.scheduler().deadline(CATALOG_PATIENCE));
   }
 }

@@ -51,7 +51,7 @@ final class HistoryStatements {
         new ReadWatch(session.cluster().traffic(), session.cluster().catalog(), scheduler);
     Pace pace =
         Pace.brisk(state, session.settings().maxWait(), abandoned::get, warn)
-            .givingWay(state, scheduler.threads(Scheduler.Pool.LOOKUP), reads::clientsRead);
+            .givingWay(state, scheduler.cores(), reads::clientsRead);
     Runnable move = () -> session.cluster().archiver().archiveOnRequest(table.id(), horizon, pace);
     try {
       session.cancellation().await(scheduler.spawn(Futures.asSupplier(move)));

@@ -145,7 +145,12 @@ public final class Sweeper {
   private void sweepReleased(CatalogState state, ColdDuty.Share share) {
     Set<ColdName> groups = new LinkedHashSet<>();
     for (Table old : followed.tables().values()) {
-      released(old, state.tables().get(old.id()))
+      List<ColdRange> ranges = released(old, state.tables().get(old.id())).toList();
+      if (!ranges.isEmpty()) {
+        // Whichever node deletes them may be away when a recovery asks.
+        deletions.noteDeletion(state.index());
+      }
+      ranges.stream()
           .flatMap(range -> groupsOf(state, old.id(), range))
           .filter(group -> share.has(group.table() + group.epoch()))
           .forEach(groups::add);
@@ -154,11 +159,8 @@ public final class Sweeper {
         groups.isEmpty()
             ? List.of()
             : duty.attempt("sweep", () -> look(state, survey(groups, state))).unwanted;
-    if (!unwanted.isEmpty()) {
-      deletions.noteDeletion(state.index());
-      if (delete(unwanted) && unwanted.size() >= namesAtOnce) {
-        return;
-      }
+    if (!unwanted.isEmpty() && delete(unwanted) && unwanted.size() >= namesAtOnce) {
+      return;
     }
     followed = state;
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class ApplyRounds {
   private final @Nullable Semaphore turns;
   private final int turnsAmidRepairs;
   private final ReentrantLock upkeep = new ReentrantLock(true);
+  private final ReentrantLock comparison = new ReentrantLock(true);
   private final AtomicLong spentNanos = new AtomicLong();
 
   // Guarded by this.
@@ -112,6 +114,16 @@ public final class ApplyRounds {
     woken.forEach(ApplyLoop::wake);
     if (rest >= SHORTEST_REST.toNanos()) {
       scheduler.sleep(Duration.ofNanos(rest));
+    }
+  }
+
+  /** Copies compare themselves with cold files one at a time, since no budget counts their rows. */
+  boolean compareInTurn(Supplier<Boolean> compare) {
+    comparison.lock();
+    try {
+      return scheduler.call(Scheduler.Pool.COLD, compare);
+    } finally {
+      comparison.unlock();
     }
   }
 }

@@ -93,7 +93,7 @@ final class CatchUp {
                 return Done.DONE;
               });
     } catch (IsochronException e) {
-      if (isFetched || !HISTORY_UNREADABLE.contains(e.state())) {
+      if (isFetched || !HISTORY_UNREADABLE.contains(e.state()) || mustAwaitStore(table, e)) {
         throw e;
       }
       LOG.info("copy {} cannot catch up from delta {}: {}", id, applied, e.getMessage());
@@ -102,6 +102,16 @@ final class CatchUp {
     upkeep.soon();
     LOG.info("copy {} has caught up from delta {} to {} by a peer's changes", id, applied, through);
     return true;
+  }
+
+  /** A rebuild would replace versions that this copy has yet to compare the cold files with. */
+  private boolean mustAwaitStore(Table table, IsochronException trouble) {
+    try (CopyHandle handle = slot.tryAcquire()) {
+      return trouble.state() == SqlState.IO_ERROR
+          && handle != null
+          && LateWitness.hasUnwitnessed(
+              table, handle.copy().historyFloor(), handle.copy().applied());
+    }
   }
 
   private void applyAll(Table table, MissedChanges missed, long through, Scheduler.Pool pool) {

@@ -6,7 +6,6 @@ import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.RetryingTask;
-import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
@@ -41,6 +40,13 @@ final class LateWitness {
             context.scheduler(), "comparing cold files with copy " + id, this::compareNext);
   }
 
+  /** Whether versions that ended between two deltas are in cold files on one engine's word. */
+  static boolean hasUnwitnessed(Table table, long after, long through) {
+    return table.history().cold().stream()
+        .filter(ColdRange::unwitnessed)
+        .anyMatch(it -> Math.max(after, settled(table, it)) < Math.min(through, it.through()));
+  }
+
   /** How much history the copy may drop for now. Starts any comparison that would allow more. */
   long droppable(Table table, Copy copy) {
     long wanted = table.droppable(id.shard());
@@ -67,7 +73,7 @@ final class LateWitness {
 
   private void compareNext() {
     try {
-      if (context.scheduler().call(Scheduler.Pool.COLD, this::compare)) {
+      if (context.rounds().compareInTurn(this::compare)) {
         onConfirmed.run();
       }
     } catch (IsochronException e) {

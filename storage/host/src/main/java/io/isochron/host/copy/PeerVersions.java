@@ -114,14 +114,17 @@ public final class PeerVersions {
 
   /**
    * A new copy takes the history that its peers still keep for a catalog member that is away. Else
-   * a recovery from that member might find those versions in no copy that is left.
+   * a recovery from that member might find those versions in no copy that is left. It also takes
+   * what a peer keeps as a {@link LateWitness}, since the cold files may have that wrong.
    */
   Reach reachOfNewCopy(CopyId id, Table table) {
     long droppable = table.droppable(id.shard());
     CatalogState state = peers.catalog().state();
     Table settled = deletions.settled().tables().get(id.table());
-    if (droppable <= (settled == null ? 0 : settled.history().keptHot())) {
-      return new Reach(droppable, _ -> true);
+    boolean isSettled = droppable <= (settled == null ? 0 : settled.history().keptHot());
+    Reach usual = new Reach(droppable, _ -> true);
+    if (isSettled && !LateWitness.hasUnwitnessed(table, 0, droppable)) {
+      return usual;
     }
     deletions.want(state.index());
     Map<String, CompletableFuture<Long>> asked = new TreeMap<>();
@@ -136,6 +139,9 @@ public final class PeerVersions {
       }
     }
     long floor = asked.values().stream().mapToLong(Futures::join).reduce(droppable, Math::min);
+    if (isSettled && !LateWitness.hasUnwitnessed(table, floor, droppable)) {
+      return usual;
+    }
     asked.values().removeIf(answer -> Futures.join(answer) > floor);
     return new Reach(floor, node -> floor == droppable || asked.containsKey(node.name()));
   }

@@ -23,9 +23,6 @@ final class IndexProbe {
   /** Stages have no index, so a lookup reads them whole. Larger ones are waited for. */
   static final int MOST_STAGED_ROWS = 1024;
 
-  /** Rows may be large, so only this many are fetched before the room is checked again. */
-  private static final int KEYS_A_STEP = 8;
-
   private IndexProbe() {}
 
   /** The rows in key order, and perhaps others; or null if there is no room for them. */
@@ -87,19 +84,16 @@ final class IndexProbe {
   private static @Nullable List<KeyedRow> fetch(
       CopyHandle handle, ShardView view, List<byte[]> keys, RangeServer.Room room) {
     List<KeyedRow> rows = new ArrayList<>();
-    for (int from = 0; from < keys.size(); from += KEYS_A_STEP) {
-      List<byte[]> step = keys.subList(from, Math.min(keys.size(), from + KEYS_A_STEP));
-      BytesVector packed = new BytesVector(step.size());
-      step.forEach(packed::append);
-      List<StoredRow> newest = view.over(handle.copy().lookup(view.engineDelta(), packed), step);
-      for (int i = 0; i < step.size(); i++) {
-        StoredRow row = newest.get(i);
-        if (!room.take(1, row.values().length)) {
-          return null;
-        }
-        if (row.exists()) {
-          rows.add(new KeyedRow(step.get(i), row));
-        }
+    // One at a time, since any row may be megabytes.
+    for (byte[] key : keys) {
+      StoredRow row =
+          view.over(handle.copy().lookup(view.engineDelta(), BytesVector.of(key)), List.of(key))
+              .getFirst();
+      if (!room.take(1, row.values().length)) {
+        return null;
+      }
+      if (row.exists()) {
+        rows.add(new KeyedRow(key, row));
       }
     }
     return rows;

@@ -28,11 +28,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@link RangeCalls}, through the committed stages where a copy has yet to apply them. */
 final class RangeServer {
   private static final Duration DISK_PATIENCE = Duration.ofSeconds(1);
+
+  /** A read whose cursor needs more is left to a scan, which waits for its memory. */
+  private static final long MOST_CURSOR_BYTES = 12 << 20;
 
   private final Catalog catalog;
   private final Scheduler scheduler;
@@ -170,7 +175,14 @@ final class RangeServer {
       return null;
     }
     long delta = view.engineDelta();
-    try (BatchCursor stored = ColdHistory.scanHot(handle, scan.over(delta, delta, false))) {
+    AtomicLong held = new AtomicLong();
+    LongConsumer memory =
+        bytes -> {
+          if (held.addAndGet(bytes) > MOST_CURSOR_BYTES && bytes > 0) {
+            throw SqlState.OUT_OF_MEMORY.error("the rows are too long for a lookup");
+          }
+        };
+    try (BatchCursor stored = ColdHistory.scanHot(handle, scan.over(delta, delta, false), memory)) {
       for (Batch batch = stored.next(); batch != null; batch = stored.next()) {
         if (!room.take(batch.rows(), batch.byteSize())) {
           return null;
@@ -180,6 +192,11 @@ final class RangeServer {
           newest.putIfAbsent(batch.keys().get(row), StoredRow.of(sysFrom, batch, row));
         }
       }
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.OUT_OF_MEMORY) {
+        return null;
+      }
+      throw e;
     }
     List<KeyedRow> rows = new ArrayList<>(newest.size());
     newest.forEach(

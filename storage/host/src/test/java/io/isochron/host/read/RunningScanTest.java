@@ -3,6 +3,7 @@ package io.isochron.host.read;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an engine's cursor holds counts against a node's memory for scans. */
 @Timeout(120)
@@ -83,6 +85,24 @@ class RunningScanTest {
       assertThatThrownBy(() -> cold.addForCursor(MB)).hasMessageContaining("give it more memory");
     }
     assertThat(Futures.join(finish(start(96))).ended()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a query that waits for the turns which a move has borrowed holds up the line",
+      withExceptions = AssertionError.class)
+  void aSmallQueryDoesNotWaitForAMoveOfHistory() {
+    try (ScanMemory.Share move = memory.admitMove()) {
+      Futures.join(move.awaitTurn());
+      move.addForCursor(70 * MB);
+      ScanMemory.Share large = memory.admit(0, false);
+      Futures.join(large.awaitTurn());
+      var _ = catchThrowable(() -> large.addForCursor(30 * MB));
+      var _ = large.startsAgain();
+      var _ = large.awaitTurn();
+
+      assertThat(memory.admit(0, false).awaitTurn()).isDone();
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Sql;
 import io.isochron.config.ClusterConfig;
+import io.isochron.config.ConfigFile;
 import io.isochron.config.NodeConfig;
 import io.isochron.core.error.IsochronException;
 import io.isochron.rpc.Address;
@@ -29,6 +30,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** A throw-away cluster and the means to hurt it. It knows what it has done, so it can undo it. */
@@ -70,6 +72,11 @@ public final class Rig implements AutoCloseable {
     Address proxy = new Address(listen.host(), listen.port() + proxyOffset);
     switchboard.front(node.name(), proxy.port(), listen);
     return node.withPorts(node.rpc().behind(proxy), node.sql());
+  }
+
+  /** For the nodes that start from now on. */
+  public void reconfigure(UnaryOperator<ClusterConfig> change) {
+    ConfigFile.in(cluster.folder()).write(change.apply(cluster.config()));
   }
 
   public void up() {
