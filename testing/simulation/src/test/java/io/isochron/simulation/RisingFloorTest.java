@@ -87,6 +87,35 @@ class RisingFloorTest {
     assertThat(cluster.cold.disk.files()).noneMatch(name -> name.endsWith(".parquet"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT v FROM t FOR SYSTEM_TIME ALL WHERE k BETWEEN 0 AND 1",
+        "SELECT min(v) FROM t FOR SYSTEM_TIME ALL",
+        "SELECT DISTINCT v FROM everything"
+      })
+  void aReadOfAllHistoryThatATruncationOvertakesGivesWhatIsRetained(String query) {
+    SimWorld world = new SimWorld(1);
+    SimCluster cluster = new SimCluster(world, Plant.NONE);
+    world.run(
+        Duration.ofMinutes(20),
+        clock -> {
+          cluster.nodes.forEach(cluster::start);
+          clock.sleep(Duration.ofSeconds(1));
+          cluster.log.elect();
+          SqlClient sql = new SqlClient(new Sessions(cluster, clock, new Ledger()));
+          sql.run("CREATE TABLE t (k INT PRIMARY KEY, v INT)");
+          sql.run("CREATE VIEW everything AS SELECT * FROM t FOR SYSTEM_TIME ALL");
+          change(sql, 3);
+          Runnable truncation =
+              () -> {
+                sql.run("ALTER TABLE t TRUNCATE HISTORY BEFORE DELTA 4");
+                clock.sleep(Duration.ofSeconds(30));
+              };
+          assertThat(sql.runSlowly(query, truncation)).containsExactly("2");
+        });
+  }
+
   private static void change(SqlClient sql, int times) {
     for (int i = 0; i < times; i++) {
       sql.run("UPSERT INTO t VALUES (1, %d), (2, %<d)".formatted(i));

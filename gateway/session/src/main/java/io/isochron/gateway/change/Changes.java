@@ -237,13 +237,12 @@ public final class Changes {
     }
     if (change.verb() == Statement.Verb.MERGE) {
       MergeWriter merged = new MergeWriter(writer, layout, change.actions());
-      plan.query().run(run).drain(merged::write);
+      run.start(plan).drain(merged::write);
       return;
     }
     if (change.conflict() != Planned.Conflict.REFUSE) {
       try (Conflicts conflicts = new Conflicts(session, change, run, writer, layout)) {
-        plan.query()
-            .run(run)
+        run.start(plan)
             .drain(
                 rows -> {
                   Rows written = conflicts.write(rows);

@@ -322,7 +322,7 @@ public final class Queries {
     HistoryHolds.Held history = holdHistory(session, snapshot, plan);
     RowCursor rows;
     try {
-      rows = plan.query().run(run(session.settings(), own));
+      rows = run(session.settings(), own).start(plan);
     } catch (RuntimeException e) {
       own.close();
       history.close();

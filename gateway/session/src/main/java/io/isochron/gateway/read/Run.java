@@ -1,5 +1,6 @@
 package io.isochron.gateway.read;
 
+import io.isochron.sql.Tables;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.core.batch.Vector;
@@ -55,6 +56,19 @@ public class Run extends SessionContext {
         return name.equals(view) ? RowCursor.of(rows) : super.systemView(name, wanted);
       }
     };
+  }
+
+  /** Starts a plan's query. */
+  public RowCursor start(CompiledPlan plan) {
+    List<Tables.Reference> ofHistory =
+        plan.planned().resolved().entrySet().stream()
+            .filter(it -> it.getValue() instanceof Tables.Stored)
+            .map(Map.Entry::getKey)
+            .filter(it -> it.period() == TableRef.Period.HISTORY)
+            .toList();
+    return ofHistory.isEmpty()
+        ? plan.query().run(this)
+        : new HistoryRead(() -> plan.query().run(this), () -> snapshot.followFloors(ofHistory));
   }
 
   Answerers answerers() {

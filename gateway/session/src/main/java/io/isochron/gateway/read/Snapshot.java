@@ -1,5 +1,6 @@
 package io.isochron.gateway.read;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -82,6 +83,9 @@ public final class Snapshot implements Tables {
   private boolean lacksLatest;
 
   private final Guesses guesses = new Guesses();
+
+  /** By table, the floors that have risen while the statement ran. */
+  private final Map<Integer, Long> risenFloors = new ConcurrentHashMap<>();
 
   /** The parameters are null while a statement is only being prepared. */
   public Snapshot(SessionState session, @Nullable Parameters parameters) {
@@ -663,7 +667,7 @@ public final class Snapshot implements Tables {
     long first =
         switch (period) {
           case CURRENT, AS_OF_DELTA, AS_OF_TIME -> last;
-          case HISTORY -> ReadRules.oldestDelta(table);
+          case HISTORY -> risenFloors.getOrDefault(table.id(), ReadRules.oldestDelta(table));
           case CHANGES, EACH_CHANGE -> arguments[0];
         };
     if (first < 0 || first > last) {
@@ -688,6 +692,24 @@ public final class Snapshot implements Tables {
               .formatted(name, first, table.createdAt()));
     }
     return new Span(table, first, last);
+  }
+
+  /**
+   * Has reads of all history begin at today's floors, unless one has passed the statement's delta.
+   * Says whether that changes any. Blocks.
+   */
+  boolean followFloors(List<Reference> ofHistory) {
+    CatalogState now = session.cancellation().await(session.cluster().fresh(settings));
+    boolean hasRisen = false;
+    for (Reference reference : ofHistory) {
+      Span span = span(reference);
+      long floor = now.tables().getOrDefault(span.table.id(), span.table).floor();
+      if (span.first < floor && floor <= span.last) {
+        risenFloors.put(span.table.id(), floor);
+        hasRisen = true;
+      }
+    }
+    return hasRisen;
   }
 
   /** Without the history that the transaction's definitions truncate. */
