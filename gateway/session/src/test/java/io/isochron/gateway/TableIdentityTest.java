@@ -1,5 +1,8 @@
 package io.isochron.gateway;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import io.isochron.catalog.Command;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.isochron.gateway.SchemaChangesTest.asOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -203,4 +206,37 @@ class TableIdentityTest extends WithUsers {
     assertThat(two.run("SELECT (SELECT count(*) FROM #), (TABLE #_a), (TABLE #_b)"))
         .isEqualTo("2,2,1");
   }
+
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "ALTER TABLE # TRUNCATE HISTORY BEFORE DELTA $last | SELECT table_name FROM sys.tables WHERE oldest_delta = $last",
+        "ALTER TABLE # SET (retain_history = '$last days') | SELECT table_name FROM sys.tables WHERE retain_history = '$last days'",
+        "GRANT SELECT ON # TO #_ann | SELECT table_name FROM sys.tables WHERE table_name IN ('#', '#_b') AND has_table_privilege('#_ann', table_name, 'SELECT')",
+        "CREATE VIEW #_view AS SELECT name FROM # | TABLE #_view",
+        "CREATE INDEX #_index ON # (name) | SELECT tablename FROM pg_indexes WHERE indexname = '#_index'"
+      })
+  void aDefinitionThatASwapOvertakesGoesToTheTableThatNowHasTheName(String definition, String whereItWent)
+      throws SQLException {
+    one.run("CREATE TABLE #_b (name TEXT)");
+    String last = "" + one.commit("INSERT INTO #_b VALUES ('#')");
+    LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
+    catalog.intercept(
+        command -> {
+          if (command instanceof Command.Define) {
+            catalog.behave();
+            assertThatNoException()
+                .isThrownBy(
+                    () -> two.run("ALTER TABLE # RENAME TO #_c; ALTER TABLE #_b RENAME TO #; ALTER TABLE #_c RENAME TO #_b"));
+          }
+          return command;
+        });
+    one.run(definition.replace("$last", last));
+    assertThat(two.run("SELECT count(*) FROM #_b")).isEqualTo("2");
+    assertThat(two.run(whereItWent.replace("$last", last))).isEqualTo(table);
+  }
+
 }

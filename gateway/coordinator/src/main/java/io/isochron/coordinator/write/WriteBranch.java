@@ -62,7 +62,7 @@ public final class WriteBranch {
   }
 
   /** What puts the branch back as it is now, any number of times. Only running that blocks. */
-  Runnable savepoint() {
+  public Runnable savepoint() {
     Branch.Mark mark = known.mark();
     return () -> {
       if (inDoubt

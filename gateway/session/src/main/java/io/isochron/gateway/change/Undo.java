@@ -173,7 +173,7 @@ public final class Undo {
   }
 
   private boolean wasDroppedBy(String name, long delta) {
-    return state.table(name, delta).isEmpty() && state.table(name, delta - 1).isPresent();
+    return state.table(name, delta).isEmpty() && state.table(name, state.gaps().before(delta, 1)).filter(it -> it.droppedAt() == delta).isPresent();
   }
 
   private void requireRights(Table table) {

@@ -15,7 +15,7 @@ import java.util.function.Function;
  */
 public final class NamedTables {
   /** Unwinds an attempt, whose names may no longer mean what they did. */
-  private static final class Outdated extends RuntimeException {
+  static final class Outdated extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
 

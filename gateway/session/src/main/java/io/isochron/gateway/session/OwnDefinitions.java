@@ -1,5 +1,7 @@
 package io.isochron.gateway.session;
 
+import java.util.stream.Stream;
+import io.isochron.catalog.state.NameLock;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.machine.Branches;
@@ -271,9 +273,31 @@ public final class OwnDefinitions {
               .queues()
               .pastNameLocks(session.patience(), Futures.asSupplier(define));
     } else {
+      Runnable takeBack = write.branch().savepoint();
       define.run();
+      if (locksRenamedTable(write)) {
+        takeBack.run();
+        throw new NamedTables.Outdated();
+      }
     }
     hasSubmitted = true;
+  }
+
+  /**
+   * Whether a table that the running statement has defined something on has another name than when
+   * it was found. A definition that takes no table holds the name only from its entry on.
+   */
+  private boolean locksRenamedTable(Write write) {
+    CatalogState then = resolvedOn;
+    if (!running || then == null || !named.isOutdated(then)) {
+      return false;
+    }
+    CatalogState now = session.cluster().catalog().state();
+    return Write.requireOpen(now, write.id()).definitions().locks().stream()
+        .filter(lock -> lock.kind() == NameLock.Kind.RELATION)
+        .flatMap(lock -> now.tableIds().getOrDefault(lock.name(), List.of()).stream())
+        .flatMap(id -> Stream.ofNullable(now.tables().get(id)))
+        .anyMatch(it -> !it.name().equals(then.tables().getOrDefault(it.id(), it).name()));
   }
 
   /** Runs an action once the transaction has committed, with an index of the catalog after that. */
