@@ -51,6 +51,7 @@ final class ClusterVersion {
             "from version %d to %d".formatted(draft.formatVersion, version)));
     if (draft.formatVersion < 4 && version >= 4) {
       Repairs.afterVersion3(draft);
+      Generations.shareAll(draft);
     }
     draft.formatVersion = version;
   }

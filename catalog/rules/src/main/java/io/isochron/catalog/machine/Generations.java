@@ -88,14 +88,26 @@ final class Generations {
   }
 
   private static void share(Draft draft, LogicalTable table) {
-    Table latest = table.latest();
     for (Table old : table.superseded()) {
-      shareRights(draft, latest.id(), old);
-      sharePolicies(draft, latest, old);
-      if (!old.copies().equals(latest.copies())) {
-        draft.put(Tables.place(draft, draft.table(old.id()).withCopies(latest.copies())));
+      shareSettings(draft, table.latest(), old);
+      if (!old.copies().equals(table.latest().copies())) {
+        draft.put(Tables.place(draft, draft.table(old.id())));
       }
     }
+  }
+
+  /**
+   * Ends the differences that the rules of version 3 let arise. The supervisor places any new copies,
+   * since an upgrade must not fail for want of a node.
+   */
+  static void shareAll(Draft draft) {
+    LogicalTable.among(draft.tables)
+        .forEach(table -> table.superseded().forEach(old -> shareSettings(draft, table.latest(), old)));
+  }
+
+  private static void shareSettings(Draft draft, Table latest, Table old) {
+    shareRights(draft, latest.id(), old);
+    sharePolicies(draft, latest, old.withCopies(latest.copies()));
   }
 
   private static void shareAsFormat3(Draft draft, Command.Definition command) {

@@ -1,5 +1,10 @@
 package io.isochron.catalog.machine;
 
+import org.jspecify.annotations.Nullable;
+import io.isochron.catalog.state.Age;
+import io.isochron.catalog.state.Grants;
+import io.isochron.catalog.state.TableHistory;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Securable;
@@ -16,8 +21,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Says whether a state is sound: ids and names are unique, and whatever is named exists. */
+/** Says whether a state is sound: ids and names are unique, whatever is named exists, and each table has one set of rights, engines and policies. */
 public final class Integrity {
+  /** What must be the same for all generations of a table. */
+  private record Settings(
+      Grants grants, List<String> copies, @Nullable Age hotFor, @Nullable Age retainFor, boolean passesTags) {}
+
   private final CatalogState state;
   private final Set<Securable> things;
   private final Set<String> flaws = new LinkedHashSet<>();
@@ -42,6 +51,7 @@ public final class Integrity {
     Integrity check = new Integrity(state);
     check.identities();
     state.tables().values().stream().filter(it -> it.droppedAt() == 0).forEach(check::table);
+    LogicalTable.among(state.tables()).forEach(check::generations);
     state.views().values().forEach(check::view);
     state.tags().values().forEach(check::tag);
     state.sequences().byName().values().forEach(check::sequence);
@@ -96,6 +106,23 @@ public final class Integrity {
     table.schema().defaults().values().stream()
         .flatMap(it -> it.expression().sequences().values().stream())
         .forEach(id -> needs("table", table.name(), "sequence", isSequence(id)));
+  }
+
+  private void generations(LogicalTable table) {
+    if (table.generations().stream().map(this::settings).distinct().count() > 1) {
+      flaws.add(
+          "the deltas of table %d differ in their rights, engines or policies".formatted(table.id().first()));
+    }
+  }
+
+  private Settings settings(Table generation) {
+    TableHistory history = generation.history();
+    return new Settings(
+        state.access().on(Securable.table(generation.id())),
+        generation.copies(),
+        history.hotFor(),
+        history.retainFor(),
+        history.passesTags());
   }
 
   private void view(View view) {

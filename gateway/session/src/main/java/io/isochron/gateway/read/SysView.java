@@ -443,7 +443,8 @@ enum SysView {
 
   private static String names(List<Integer> tables, CatalogState state) {
     return tables.stream()
-        .map(id -> LogicalTable.ofGeneration(state, id).orElseThrow().name())
+        .flatMap(id -> LogicalTable.ofGeneration(state, id).stream())
+        .map(LogicalTable::name)
         .collect(Collectors.joining(","));
   }
 
