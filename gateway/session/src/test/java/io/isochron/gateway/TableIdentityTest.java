@@ -1,15 +1,15 @@
 package io.isochron.gateway;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import io.isochron.catalog.Command;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.isochron.gateway.SchemaChangesTest.asOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.isochron.catalog.Command;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table stays one table through its rebuilds and renames. */
@@ -207,7 +207,6 @@ class TableIdentityTest extends WithUsers {
         .isEqualTo("2,2,1");
   }
 
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -219,8 +218,8 @@ class TableIdentityTest extends WithUsers {
         "CREATE VIEW #_view AS SELECT name FROM # | TABLE #_view",
         "CREATE INDEX #_index ON # (name) | SELECT tablename FROM pg_indexes WHERE indexname = '#_index'"
       })
-  void aDefinitionThatASwapOvertakesGoesToTheTableThatNowHasTheName(String definition, String whereItWent)
-      throws SQLException {
+  void aDefinitionThatASwapOvertakesGoesToTheTableThatNowHasTheName(
+      String definition, String whereItWent) throws SQLException {
     one.run("CREATE TABLE #_b (name TEXT)");
     String last = "" + one.commit("INSERT INTO #_b VALUES ('#')");
     LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
@@ -230,7 +229,9 @@ class TableIdentityTest extends WithUsers {
             catalog.behave();
             assertThatNoException()
                 .isThrownBy(
-                    () -> two.run("ALTER TABLE # RENAME TO #_c; ALTER TABLE #_b RENAME TO #; ALTER TABLE #_c RENAME TO #_b"));
+                    () ->
+                        two.run(
+                            "ALTER TABLE # RENAME TO #_c; ALTER TABLE #_b RENAME TO #; ALTER TABLE #_c RENAME TO #_b"));
           }
           return command;
         });
@@ -238,5 +239,4 @@ class TableIdentityTest extends WithUsers {
     assertThat(two.run("SELECT count(*) FROM #_b")).isEqualTo("2");
     assertThat(two.run(whereItWent.replace("$last", last))).isEqualTo(table);
   }
-
 }

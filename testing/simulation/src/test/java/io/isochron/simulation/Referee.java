@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Sees each entry of the catalog as it first takes effect, and holds it against what no node knows:
@@ -41,6 +42,7 @@ final class Referee {
   private final Map<String, Map<CopyId, Long>> durable = new HashMap<>();
   private CatalogState last = CatalogState.UNFORMED;
   private boolean stampsCount = true;
+  private Consumer<CatalogState> further = _ -> {};
 
   Referee(SimWorld world) {
     trueClock = world.newProcess("referee");
@@ -49,6 +51,11 @@ final class Referee {
   /** Once most members' clocks may be wrong, so may the stamps. History must still be kept. */
   void excuseStamps() {
     stampsCount = false;
+  }
+
+  /** Adds a check of the state after each entry. */
+  void alsoRequire(Consumer<CatalogState> check) {
+    further = further.andThen(check);
   }
 
   Instant now() {
@@ -102,6 +109,7 @@ final class Referee {
     if (state.lastDelta() > last.lastDelta()) {
       requireSealersApart(state);
     }
+    further.accept(state);
     last = state;
   }
 
@@ -149,7 +157,7 @@ final class Referee {
   }
 
   private void requireTwoDisks(Table table, CatalogState state) {
-    for (int number = 0; number < Rows.SHARDS; number++) {
+    for (int number = 0; number < Math.min(Rows.SHARDS, table.shardCount()); number++) {
       Shard shard = table.shards().get(number);
       CopyId id = new CopyId(table.id(), number);
       assertThat(

@@ -34,7 +34,11 @@ final class Sessions {
     while (cluster.gateways().isEmpty()) {
       waiter.sleep(Duration.ofMillis(100));
     }
-    SimNode.Gateway gateway = any(cluster.gateways());
+    return on(any(cluster.gateways()), waiter, step);
+  }
+
+  /** The same on one gateway. */
+  <T> T on(SimNode.Gateway gateway, Scheduler waiter, Function<SimNode.Gateway, T> step) {
     CompletableFuture<T> result = gateway.process().spawn(() -> step.apply(gateway));
     while (!waiter.awaitDone(result, Duration.ofMillis(500))) {
       if (!gateway.process().isAlive()) {

@@ -58,7 +58,7 @@ final class SqlClient implements Client {
     sessions.on(gateway -> run(open(gateway), sql, () -> gateway.process().sleep(pause)));
   }
 
-  private Session open(SimNode.Gateway gateway) {
+  Session open(SimNode.Gateway gateway) {
     Cluster cluster =
         new Cluster(
             gateway.catalog(),
@@ -84,17 +84,22 @@ final class SqlClient implements Client {
 
   private static List<String> run(Session session, String sql, Runnable beforeRows) {
     try {
-      List<String> last = List.of();
-      for (Session.Step step : Futures.join(session.script(sql))) {
-        Result result = Futures.join(step.run());
-        beforeRows.run();
-        last = result instanceof Result.Rows rows ? lines(rows, session) : List.of();
-      }
-      Futures.join(session.sync());
-      return last;
+      return send(session, sql, beforeRows);
     } finally {
       session.close();
     }
+  }
+
+  /** Runs a simple query on a session that stays open. */
+  static List<String> send(Session session, String sql, Runnable beforeRows) {
+    List<String> last = List.of();
+    for (Session.Step step : Futures.join(session.script(sql))) {
+      Result result = Futures.join(step.run());
+      beforeRows.run();
+      last = result instanceof Result.Rows rows ? lines(rows, session) : List.of();
+    }
+    Futures.join(session.sync());
+    return last;
   }
 
   private static List<String> lines(Result.Rows rows, Session session) {

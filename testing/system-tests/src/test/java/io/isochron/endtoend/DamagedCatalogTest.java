@@ -1,30 +1,24 @@
 package io.isochron.endtoend;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.isochron.backup.BackupLocation;
-import io.isochron.backup.RestorePoint;
+
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.config.ClusterConfig;
-import io.isochron.core.bytes.Format;
 import io.isochron.testkit.tools.Tools;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Opens what the release of format 3 damaged, as {@code src/test/formats/record-damage} packed it. */
+/**
+ * Opens what the release of format 3 damaged, as {@code src/test/formats/record-damage} packed it.
+ */
 class DamagedCatalogTest {
   /** The catalog stores its nodes' addresses. */
   private static final int RECORDED_PORT = 2900;
@@ -87,9 +81,12 @@ class DamagedCatalogTest {
     }
     client.run("RESET engine");
     assertThat(client.rows("TABLE at_opening")).containsExactlyInAnyOrder("1,10,2", "2,20,4");
-    assertThat(client.rows("SELECT * FROM blue FOR SYSTEM_TIME AS OF TAG revived")).containsExactly("2,2");
-    assertThat(client.rows("SELECT name, tables FROM sys.tags ORDER BY 1")).containsExactly("opening,ledger", "revived,blue");
-    assertThat(client.rows("SELECT name, tables FROM sys.consumers ORDER BY 1")).containsExactly("billing,ledger", "mirror,green");
+    assertThat(client.rows("SELECT * FROM blue FOR SYSTEM_TIME AS OF TAG revived"))
+        .containsExactly("2,2");
+    assertThat(client.rows("SELECT name, tables FROM sys.tags ORDER BY 1"))
+        .containsExactly("opening,ledger", "revived,blue");
+    assertThat(client.rows("SELECT name, tables FROM sys.consumers ORDER BY 1"))
+        .containsExactly("billing,ledger", "mirror,green");
   }
 
   private static void checkMended(Client client) throws SQLException {

@@ -22,6 +22,7 @@ enum Case {
   CUT_LINK(0, Endurance::cutLink),
   ZONE_LOST(0, ZoneLoss::play),
   MIGRATIONS(0, RandomFaults::migrations),
+  RESHAPING(0, RandomFaults::reshaping),
   CATALOG_LOST(0, CatalogLoss::play),
   REAL_ENGINES(0, RealEngines::play),
   STALLS(5_000_000, run -> new Stalls(run).measure()),

@@ -1,7 +1,11 @@
 package io.isochron.torture;
 
 import io.isochron.client.ConnectionSettings;
+import io.isochron.testkit.reshaping.Link;
+import io.isochron.testkit.reshaping.Logbook;
 import io.isochron.torture.clients.Broken;
+import io.isochron.torture.clients.Connections;
+import io.isochron.torture.clients.JdbcLink;
 import io.isochron.torture.clients.Patience;
 import io.isochron.torture.clients.Traffic;
 import io.isochron.torture.clients.Trial;
@@ -16,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** The whole workload, under faults of our own or of someone else's. */
 final class RandomFaults {
@@ -32,10 +37,50 @@ final class RandomFaults {
     here(run, Traffic::migrations, Map.of("migrations", 4, "check reads", 4));
   }
 
+  static void reshaping(Run run) throws IOException, SQLException {
+    Rig rig = run.start(run.options.nodes, true);
+    Logbook book = new Logbook();
+    insist(run, rig, Logbook::prepare);
+    strike(
+        run,
+        rig,
+        (trial, random) -> {
+          Traffic traffic = Traffic.reshaping(trial, random, book);
+          rig.patience().until("tables have been reshaped", () -> book.commits() >= 20);
+          return traffic;
+        },
+        Map.of());
+    insist(run, rig, book::audit);
+    run.note(book.commits() + " transactions gave the model's tables");
+  }
+
+  private static void insist(Run run, Rig rig, Consumer<Link> work) {
+    Trial trial = new Trial(rig.settings(), run.history, run.options.tables);
+    rig.patience()
+        .until(
+            "the cluster answers",
+            () -> {
+              try (Connections connections = new Connections(trial, Duration.ofSeconds(30))) {
+                work.accept(new JdbcLink(connections, 0));
+                return true;
+              } catch (Link.Refused e) {
+                throw new SQLException(e);
+              }
+            });
+  }
+
   private static void here(
       Run run, BiFunction<Trial, SplittableRandom, Traffic> traffic, Map<String, Integer> minimums)
       throws IOException, SQLException {
-    Rig rig = run.start(run.options.nodes, true);
+    strike(run, run.start(run.options.nodes, true), traffic, minimums);
+  }
+
+  private static void strike(
+      Run run,
+      Rig rig,
+      BiFunction<Trial, SplittableRandom, Traffic> traffic,
+      Map<String, Integer> minimums)
+      throws SQLException {
     List<Fault> kinds = run.options.faults.isEmpty() ? List.of(Fault.values()) : run.options.faults;
     Map<Fault, Integer> fired = new EnumMap<>(Fault.class);
     run.check(

@@ -14,6 +14,11 @@ class RandomFaultsTest extends TortureRuns {
   }
 
   @Test
+  void aTableKeepsEveryDeltaThroughRebuildsRenamesAndSwaps() {
+    assertPasses("--case=reshaping", "--seconds=15", "--faults=KILL,KILL_LEADER");
+  }
+
+  @Test
   void promisesHoldWhileRealServersAreKilledPausedEmptiedAndSetBack() {
     assertPasses("--case=real-engines", "--seconds=0");
   }

@@ -97,12 +97,13 @@ final class Generations {
   }
 
   /**
-   * Ends the differences that the rules of version 3 let arise. The supervisor places any new copies,
-   * since an upgrade must not fail for want of a node.
+   * Ends the differences that the rules of version 3 let arise. The supervisor places any new
+   * copies, since an upgrade must not fail for want of a node.
    */
   static void shareAll(Draft draft) {
     LogicalTable.among(draft.tables)
-        .forEach(table -> table.superseded().forEach(old -> shareSettings(draft, table.latest(), old)));
+        .forEach(
+            table -> table.superseded().forEach(old -> shareSettings(draft, table.latest(), old)));
   }
 
   private static void shareSettings(Draft draft, Table latest, Table old) {

@@ -1,15 +1,14 @@
 package io.isochron.catalog.machine;
 
-import org.jspecify.annotations.Nullable;
 import io.isochron.catalog.state.Age;
-import io.isochron.catalog.state.Grants;
-import io.isochron.catalog.state.TableHistory;
-import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Grants;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
@@ -20,12 +19,20 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Says whether a state is sound: ids and names are unique, whatever is named exists, and each table has one set of rights, engines and policies. */
+/**
+ * Says whether a state is sound: ids and names are unique, whatever is named exists, and each table
+ * has one set of rights, engines and policies.
+ */
 public final class Integrity {
   /** What must be the same for all generations of a table. */
   private record Settings(
-      Grants grants, List<String> copies, @Nullable Age hotFor, @Nullable Age retainFor, boolean passesTags) {}
+      Grants grants,
+      List<String> copies,
+      @Nullable Age hotFor,
+      @Nullable Age retainFor,
+      boolean passesTags) {}
 
   private final CatalogState state;
   private final Set<Securable> things;
@@ -111,7 +118,8 @@ public final class Integrity {
   private void generations(LogicalTable table) {
     if (table.generations().stream().map(this::settings).distinct().count() > 1) {
       flaws.add(
-          "the deltas of table %d differ in their rights, engines or policies".formatted(table.id().first()));
+          "the deltas of table %d differ in their rights, engines or policies"
+              .formatted(table.id().first()));
     }
   }
 

@@ -173,7 +173,11 @@ public final class Undo {
   }
 
   private boolean wasDroppedBy(String name, long delta) {
-    return state.table(name, delta).isEmpty() && state.table(name, state.gaps().before(delta, 1)).filter(it -> it.droppedAt() == delta).isPresent();
+    return state.table(name, delta).isEmpty()
+        && state
+            .table(name, state.gaps().before(delta, 1))
+            .filter(it -> it.droppedAt() == delta)
+            .isPresent();
   }
 
   private void requireRights(Table table) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a query with {@code FOR SYSTEM_TIME ALL}. It asks for whatever is retained, so it
- * begins again if a truncation overtakes it. That is possible until a row has been given out, and so
- * the first rows are held back.
+ * begins again if a truncation overtakes it. That is possible until a row has been given out, and
+ * so the first rows are held back.
  */
 final class HistoryRead implements RowCursor {
   private static final long HELD_BACK_BYTES = 1 << 20;
@@ -24,7 +24,9 @@ final class HistoryRead implements RowCursor {
   private RowCursor rest;
   private boolean isSettled;
 
-  /** The second argument has the next start go by today's floors, and says whether any has risen. */
+  /**
+   * The second argument has the next start go by today's floors, and says whether any has risen.
+   */
   HistoryRead(Supplier<RowCursor> start, BooleanSupplier followFloors) {
     this.start = start;
     this.followFloors = followFloors;

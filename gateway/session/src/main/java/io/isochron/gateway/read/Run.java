@@ -1,6 +1,5 @@
 package io.isochron.gateway.read;
 
-import io.isochron.sql.Tables;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.core.batch.Vector;
@@ -14,6 +13,7 @@ import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
+import io.isochron.sql.Tables;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;

@@ -1,12 +1,11 @@
 package io.isochron.gateway.session;
 
-import java.util.stream.Stream;
-import io.isochron.catalog.state.NameLock;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.machine.Branches;
 import io.isochron.catalog.machine.NameLocks;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.NameLock;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.Write;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,6 @@
 package io.isochron.torture.clients;
 
+import io.isochron.testkit.reshaping.Logbook;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -40,6 +41,15 @@ public final class Traffic implements AutoCloseable {
     Traffic traffic = readers(trial, random);
     traffic.start(new Writer(trial, random.split(), 0));
     IntStream.range(0, 2).forEach(i -> traffic.start(new Migrator(trial, random.split(), i)));
+    return traffic;
+  }
+
+  /** A writer, and clients that reshape tables of their own and note that in a book. */
+  public static Traffic reshaping(Trial trial, SplittableRandom random, Logbook book) {
+    Traffic traffic = new Traffic();
+    traffic.start(new Writer(trial, random.split(), 0));
+    IntStream.range(0, 4)
+        .forEach(i -> traffic.start(new Reshaping(trial, random.split(), i, book)));
     return traffic;
   }
 

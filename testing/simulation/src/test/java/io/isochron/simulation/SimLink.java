@@ -1,0 +1,62 @@
+package io.isochron.simulation;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.pgwire.Session;
+import io.isochron.testkit.reshaping.Link;
+import java.time.Duration;
+import java.util.List;
+
+/** A session that lasts until it is closed, or its gateway dies. */
+final class SimLink implements Link {
+  private final Sessions sessions;
+  private final Scheduler clock;
+  private final SqlClient client;
+  private SimNode.Gateway gateway;
+  private Session session;
+
+  SimLink(Sessions sessions, Scheduler clock) {
+    this.sessions = sessions;
+    this.clock = clock;
+    client = new SqlClient(sessions);
+  }
+
+  @Override
+  public List<String> run(String sql) {
+    try {
+      if (session == null) {
+        gateway = sessions.on(it -> it);
+        session = sessions.on(gateway, clock, client::open);
+      }
+      return sessions.on(gateway, clock, _ -> send(sql));
+    } catch (IsochronException e) {
+      throw new Refused(
+          e.state() == SqlState.NODE_UNREACHABLE ? Refused.LOST : e.state().code(), sql, e);
+    }
+  }
+
+  private List<String> send(String sql) {
+    try {
+      return SqlClient.send(session, sql, () -> {});
+    } catch (IsochronException e) {
+      IsochronException told = Futures.join(session.fail(e));
+      Futures.join(session.sync());
+      throw told;
+    }
+  }
+
+  @Override
+  public void disconnect() {
+    if (session != null && gateway.process().isAlive()) {
+      gateway.process().start(session::close);
+    }
+    session = null;
+  }
+
+  @Override
+  public void rest(Duration time) {
+    clock.sleep(time);
+  }
+}

@@ -1,0 +1,43 @@
+package io.isochron.testkit.reshaping;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The model of one table, whatever it is called and however often it is rebuilt. */
+final class Life {
+  /** Its name from each delta on; empty once it is dropped. */
+  final NavigableMap<Long, String> names = new TreeMap<>();
+
+  private final NavigableMap<Long, Map<Integer, Long>> rows = new TreeMap<>();
+
+  /** The highest delta before which its history has been truncated. */
+  long floor;
+
+  boolean hasRetention;
+  boolean isPurged;
+
+  /** Whether it had been dropped when a name that it once had was purged. */
+  boolean mayBePurged;
+
+  String nameAt(long delta) {
+    return Optional.ofNullable(names.floorEntry(delta)).map(Map.Entry::getValue).orElse("");
+  }
+
+  Map<Integer, Long> rowsAt(long delta) {
+    return Optional.ofNullable(rows.floorEntry(delta)).map(Map.Entry::getValue).orElse(Map.of());
+  }
+
+  /** The rows that the latest delta leaves, for that delta to change. */
+  Map<Integer, Long> changedBy(long delta) {
+    rows.putIfAbsent(delta, new TreeMap<>(rowsAt(delta)));
+    return rowsAt(delta);
+  }
+
+  boolean hasChangedAfter(long delta, int key) {
+    return rows.tailMap(delta, false).values().stream()
+        .anyMatch(later -> !Objects.equals(later.get(key), rowsAt(delta).get(key)));
+  }
+}

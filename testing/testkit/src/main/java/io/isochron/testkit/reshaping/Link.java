@@ -1,0 +1,28 @@
+package io.isochron.testkit.reshaping;
+
+import java.time.Duration;
+import java.util.List;
+
+/** One client's way to a real or a simulated cluster. It connects when it is first used. */
+public interface Link {
+  /** An error of the server, or a lost connection. */
+  final class Refused extends RuntimeException {
+    public static final String LOST = "08006";
+    private static final long serialVersionUID = 1;
+
+    final String state;
+
+    public Refused(String state, String sql, Throwable cause) {
+      super("%s got %s: %s".formatted(sql, state, cause.getMessage()), cause);
+      this.state = state;
+    }
+  }
+
+  /** The last rows of some statements, with tabs between their values. Throws {@link Refused}. */
+  List<String> run(String sql);
+
+  /** Ends the session. The next statement begins another. */
+  void disconnect();
+
+  void rest(Duration time);
+}
