@@ -4,8 +4,11 @@
 
 **Cause.** The change comes as a delete and a create with a placeholder. That column was left out, as if the row existed.
 
-**Fix.** The values are read from the old row just before its delete, and the create's partition waits for them. If the two events are not fetched for the same delta, `ingest` stops at the create.
+**Fix.** The values are read from the old row just before its delete, and the create's partition waits for them. If the two are not fetched together, `ingest` finds the delete in the topic.
+If that is still ahead, it waits. If it is behind, the labels say which delta applied it, and the row is read at the delta before. So no delta changes a row and then deletes it in that way.
 
-**Cost.** A delta for each such row.
+**Not chosen.** Holding the delete back until its create comes, which would wait for ever if that was filtered out. Looking the old key up in the history, which cannot tell two uses of one key apart.
 
-**Test.** `FeedsTest.aRowKeepsItsLargeValuesThroughChangesOfKeyInAnyPartitions`.
+**Cost.** A query for each such row, and another delta where the row has just been changed.
+
+**Tests.** `FeedsTest.aRowKeepsItsLargeValuesThroughChangesOfKeyInAnyPartitions`, `aRowKeepsItsLargeValuesThroughAChangeOfKeyThatSpansDeltas` and `largeValuesFollowRandomChangesOfKeyHoweverTheRecordsAreCut`.

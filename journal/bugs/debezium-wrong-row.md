@@ -6,4 +6,4 @@
 
 **Fix.** An update or a delete is refused unless the record's key has the table's. A tombstone that follows a gap in the offsets deletes its key's row. A first run begins at offset 0, so an expired snapshot stops it.
 
-**Test.** `DebeziumTest.noRowIsChangedByAKeyThatTheSourceDoesNotLog` and `aTombstoneDeletesItsRowIfTheDeleteBeforeItIsGone`.
+**Test.** `DebeziumTest.noRowIsChangedByAKeyThatTheSourceDoesNotLog` and `aTombstoneDeletesItsRowIfTheDeleteBeforeItIsGone`; `FeedsTest.aTopicWhoseSnapshotHasExpiredStopsTheFirstIngest`.

@@ -20,19 +20,29 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -45,7 +55,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands {@code follow} and {@code ingest}, with a real broker. */
 class FeedsTest extends OnCluster {
@@ -69,12 +78,14 @@ class FeedsTest extends OnCluster {
   }
 
   @AfterEach
-  void stopCommands() {
-    started.forEach(FeedsTest::kill);
+  void stopCommands() throws InterruptedException {
+    while (!started.isEmpty()) {
+      kill(started.removeLast());
+    }
   }
 
-  private static void kill(Process process) {
-    process.destroyForcibly().onExit().join();
+  private static void kill(Process process) throws InterruptedException {
+    process.destroyForcibly().waitFor();
   }
 
   private String[] words(String line) {
@@ -103,21 +114,30 @@ class FeedsTest extends OnCluster {
   private void produce(String topic, int partition, List<String> values, String... headers) {
     List<Header> all =
         Stream.of(headers).<Header>map(it -> new RecordHeader(it, new byte[0])).toList();
-    try (var producer =
-        new KafkaProducer<>(
-            Map.of(
-                "bootstrap.servers", kafka.address(), "max.in.flight.requests.per.connection", 1),
-            new StringSerializer(),
-            new StringSerializer())) {
+    produce(
+        values.stream()
+            .map(it -> new ProducerRecord<String, String>(topic, partition, null, it, all))
+            .toList());
+  }
+
+  private void produce(List<ProducerRecord<String, String>> records) {
+    try (var producer = producer(Map.of())) {
       List<Future<?>> sent = new ArrayList<>();
-      values.forEach(
-          value ->
-              sent.add(
-                  producer.send(
-                      new ProducerRecord<String, String>(topic, partition, null, value, all))));
+      records.forEach(it -> sent.add(producer.send(it)));
       producer.flush();
       assertThat(sent).allSatisfy(it -> assertThat(it).succeedsWithin(Duration.ofMinutes(1)));
     }
+  }
+
+  private Admin admin() {
+    return Admin.create(Map.of("bootstrap.servers", kafka.address()));
+  }
+
+  private KafkaProducer<String, String> producer(Map<String, Object> settings) {
+    Map<String, Object> all = new HashMap<>(settings);
+    all.put("bootstrap.servers", kafka.address());
+    all.put("max.in.flight.requests.per.connection", 1);
+    return new KafkaProducer<>(all, new StringSerializer(), new StringSerializer());
   }
 
   /** A table's rows as {@link FollowedCopy} spells them. */
@@ -178,6 +198,21 @@ class FeedsTest extends OnCluster {
 
     second.run("CREATE TABLE other (id INT PRIMARY KEY)");
     assertThat(run("follow other --name copy").failed()).contains("follows other tables");
+  }
+
+  @Test
+  void aNameMeansOneTableBeforeADeltasColumnsAndOneAfterThem() throws Exception {
+    first.run("CREATE TABLE east (id INT PRIMARY KEY); CREATE TABLE west (id INT PRIMARY KEY)", "INSERT INTO east VALUES (1); INSERT INTO west VALUES (2)");
+    long swap =
+        first.commit(
+            """
+            ALTER TABLE east ALTER id TYPE TEXT; ALTER TABLE west ALTER id TYPE TEXT;
+            ALTER TABLE east RENAME TO aside; ALTER TABLE west RENAME TO east; ALTER TABLE aside RENAME TO west
+            """);
+    assertThat(run("follow east west --name swapped --until-delta " + swap).succeeded().lines()
+            .filter(it -> it.startsWith("{\"delta\":" + swap + ","))
+            .map(it -> it.replaceAll(".*\"op\":\"(\\w+).*", "$1")))
+        .containsExactly("delete", "delete", "columns", "columns", "insert", "insert", "end");
   }
 
   @Test
@@ -318,9 +353,6 @@ class FeedsTest extends OnCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the old row is gone when its create is fetched",
-      withExceptions = AssertionError.class)
   void aRowKeepsItsLargeValuesThroughAChangeOfKeyThatSpansDeltas() throws Exception {
     first.run(
         "CREATE TABLE split (id INT PRIMARY KEY, body TEXT)", "INSERT INTO split VALUES (1, 'x')");
@@ -331,14 +363,178 @@ class FeedsTest extends OnCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an update is taken to find its row",
-      withExceptions = AssertionError.class)
   void anUpdateThatLacksTheLargeValuesOfAnUnknownRowStopsIngest() throws Exception {
     first.run("CREATE TABLE compacted (id INT PRIMARY KEY, body TEXT)");
     produce("compacted", 0, List.of(EVENT.formatted("u", "after", 1, UNLOGGED, 1)));
     assertThat(run("ingest compacted --from kafka:/compacted --format debezium --once").failed())
         .contains("REPLICA IDENTITY FULL");
+    assertThat(first.rows("TABLE compacted")).isEmpty();
+  }
+
+  /** Timestamps are random, so either half of a change of key may be fetched long before the other. */
+  @Test
+  void largeValuesFollowRandomChangesOfKeyHoweverTheRecordsAreCut() throws Exception {
+    first.run("CREATE TABLE shuffled (id INT PRIMARY KEY, body TEXT) WITH (shards = 1)");
+    Random random = new Random(Long.getLong("seed", 1));
+    Map<Integer, String> source = new HashMap<>();
+    List<ProducerRecord<String, String>> records = new ArrayList<>();
+    BiFunction<Integer, String, ProducerRecord<String, String>> add =
+        (id, event) -> {
+          long time = System.currentTimeMillis() - random.nextInt(1_000_000);
+          records.add(new ProducerRecord<>("shuffled", id % 3, time, "{\"id\":" + id + "}", event));
+          return records.getLast();
+        };
+    for (int lsn = 0; lsn < 90; lsn++) {
+      int id = random.nextInt(7);
+      int other = random.nextInt(7);
+      if (!source.containsKey(id) || random.nextInt(4) == 0) {
+        String op = source.put(id, "v" + lsn) == null ? "c" : "u";
+        var _ = add.apply(id, EVENT.formatted(op, "after", id, "\"v" + lsn + "\"", lsn));
+      } else if (!source.containsKey(other)) {
+        source.put(other, source.remove(id));
+        add.apply(id, EVENT.formatted("d", "before", id, "null", lsn))
+            .headers()
+            .add("__debezium.newkey", new byte[0]);
+        var _ = add.apply(other, EVENT.formatted("c", "after", other, UNLOGGED, lsn));
+      } else if (random.nextBoolean()) {
+        source.remove(id);
+        var _ = add.apply(id, EVENT.formatted("d", "before", id, "null", lsn));
+      } else {
+        var _ = add.apply(id, EVENT.formatted("u", "after", id, UNLOGGED, lsn));
+      }
+    }
+    for (int third = 0; third < 3; third++) {
+      produce(records.subList(records.size() * third / 3, records.size() * (third + 1) / 3));
+      run("ingest shuffled --from kafka:/shuffled --format debezium --once --max-records " + (1 + 6 * third * third))
+          .succeeded();
+    }
+    assertThat(first.rows("SELECT id || '=' || body FROM shuffled"))
+        .containsExactlyInAnyOrderElementsOf(source.entrySet().stream().map(Object::toString).toList());
+    assertThat(first.rows("SELECT id FROM shuffled FOR SYSTEM_TIME ALL WHERE body IS NULL")).isEmpty();
+  }
+
+  /** An aborted record leaves the same gap as one that was compacted away. */
+  @Test
+  void aLargeValueWhoseLastChangeMayBeCompactedAwayIsNotKept() throws Exception {
+    first.run("CREATE TABLE stale (id INT PRIMARY KEY, body TEXT)");
+    try (Admin admin = admin()) {
+      NewTopic topic = new NewTopic("stale", 1, (short) 1);
+      admin.createTopics(List.of(topic.configs(Map.of("cleanup.policy", "compact")))).all().get();
+    }
+    BiFunction<Integer, String, ProducerRecord<String, String>> update =
+        (id, body) ->
+            new ProducerRecord<>("stale", "{\"id\":" + id + "}", EVENT.formatted("u", "after", id, body, 0));
+    produce(List.of(update.apply(1, "\"old\""), update.apply(1, UNLOGGED)));
+    try (var producer = producer(Map.of("transactional.id", "stale"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(update.apply(1, "\"new\"")).get();
+      producer.abortTransaction();
+      producer.beginTransaction();
+      producer.send(update.apply(3, "\"third\"")).get();
+      producer.commitTransaction();
+    }
+    awaitSettled("stale", 6);
+    produce(List.of(update.apply(2, "\"other\""), update.apply(2, UNLOGGED), update.apply(1, UNLOGGED)));
+    String ingest = "ingest stale --from kafka:/stale --format debezium --once";
+    for (int runs = 0; runs < 2; runs++) {
+      assertThat(run(ingest).failed()).contains("offset 8", "compacted", "REPLICA IDENTITY FULL");
+    }
+    produce(List.of(update.apply(3, UNLOGGED)));
+    run(ingest + " --skip 0:8").succeeded();
+    assertThat(first.rows("SELECT body FROM stale ORDER BY id")).containsExactly("old", "other", "third");
+  }
+
+  /** Until a topic's first partition has so many offsets, none of them in an open transaction. */
+  private void awaitSettled(String topic, long offsets) throws Exception {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    ListOffsetsOptions committed = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
+    try (Admin admin = admin()) {
+      while (admin.listOffsets(Map.of(partition, OffsetSpec.latest()), committed).partitionResult(partition).get().offset() < offsets) {
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  @Test
+  void aKeyThatDebeziumMadeUpDeletesNoRowAndARealZeroDoes() throws Exception {
+    first.run("CREATE TABLE indexed (id INT PRIMARY KEY, body TEXT)");
+    String zero = EVENT.formatted("c", "after", 0, "\"none\"", 0);
+    String zeroGoes = EVENT.formatted("d", "before", 0, "\"none\"", 0);
+    produce("indexed", 0, List.of(zero, zeroGoes, zeroGoes, zero, EVENT.formatted("d", "before", 0, "\"\"", 0), zero,
+        EVENT.formatted("c", "after", 1, "\"OSL\"", 0), EVENT.formatted("d", "before", 0, "\"OSL\"", 0)));
+    assertThat(run("ingest indexed --from kafka:/indexed --format debezium --once").failed()).contains("offset 7", "USING INDEX");
+    assertThat(first.rows("SELECT id FROM indexed ORDER BY id")).containsExactly("0", "1");
+  }
+
+  @Test
+  void aTopicWhoseSnapshotHasExpiredStopsTheFirstIngest() throws Exception {
+    first.run("CREATE TABLE expired (id INT PRIMARY KEY, body TEXT)");
+    produce("expired", 0, Stream.of(1, 2, 3).map(id -> EVENT.formatted("r", "after", id, "null", 0)).toList());
+    try (Admin admin = admin()) {
+      admin.deleteRecords(Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(2))).all().get();
+    }
+    String ingest = "ingest expired --from kafka:/expired --format debezium --once";
+    assertThat(run(ingest).failed()).contains("--skip 0:0-1");
+    assertThat(first.rows("TABLE expired")).isEmpty();
+    run(ingest + " --skip 0:0-1").succeeded();
+    assertThat(first.rows("SELECT id FROM expired")).containsExactly("3");
+  }
+
+  @Test
+  void aLogThatWasCutAndHasGrownAgainStopsIngestAndAnotherLeaderAloneDoesNot() throws Exception {
+    List<String> two = List.of("{\"n\":1}", "{\"n\":2}");
+    String ingest = "ingest %s --from kafka:/%1$s --once";
+    first.run("CREATE TABLE cut (n INT)", "CREATE TABLE uncut (n INT)");
+    produce("cut", 0, two);
+    produce("uncut", 0, two);
+    kafka.backUp();
+    produce("cut", 0, List.of("{\"n\":3}"));
+    run(ingest.formatted("cut")).succeeded();
+    run(ingest.formatted("uncut")).succeeded();
+    kafka.restoreBackup();
+    produce("cut", 0, two);
+    assertThat(run(ingest.formatted("cut")).failed()).contains("partition 0, offset 3", "lost records that were applied");
+    assertThat(first.number("SELECT count(*) FROM cut")).isEqualTo(3);
+    for (int rows = 4; rows <= 6; rows += 2) {
+      produce("uncut", 0, two);
+      run(ingest.formatted("uncut")).succeeded();
+      assertThat(first.number("SELECT count(*) FROM uncut")).isEqualTo(rows);
+    }
+  }
+
+  /** As when partitions were added, and the producer hashes each key to another. */
+  @Test
+  void theLaterRecordOfAKeyWinsThoughItIsInAnotherPartition() throws Exception {
+    first.run("CREATE TABLE spread (id INT PRIMARY KEY, round INT)");
+    long began = System.currentTimeMillis();
+    List<ProducerRecord<String, String>> records = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      for (int id = 0; id < 9000; id++) {
+        String value = "{\"id\":%d,\"round\":%d}".formatted(id, round);
+        records.add(new ProducerRecord<>("spread", id % (round + 1), began + round, null, value));
+      }
+    }
+    produce(records);
+    run("ingest spread --from kafka:/spread --once").succeeded();
+    assertThat(first.rows("SELECT round, count(*) FROM spread GROUP BY 1")).containsExactly("2,9000");
+  }
+
+  @Test
+  void aRowStaysInItsPartitionWhenTheTopicGetsMore() throws Exception {
+    String follow = "follow grown --name grown --to kafka:/grown --until-delta ";
+    first.run("CREATE TABLE grown (id INT PRIMARY KEY)");
+    run(follow + first.commit("INSERT INTO grown SELECT generate_series(1, 20)")).succeeded();
+    try (Admin admin = admin()) {
+      admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(4))).all().get();
+    }
+    produce("grown", 3, List.of("{}"));
+    long last = first.commit("DELETE FROM grown");
+    run(follow + last).succeeded();
+    for (int partition = 0; partition < 4; partition++) {
+      List<String> events = events("grown", partition, last);
+      assertThat(ids(events, "delete")).isEqualTo(ids(events, "insert"));
+    }
   }
 
   @Test
@@ -346,12 +542,14 @@ class FeedsTest extends OnCluster {
     first.run(
         "CREATE TABLE lanes (code INT PRIMARY KEY, id INT)",
         "INSERT INTO lanes SELECT g, g FROM generate_series(1, 20) g",
-        "ALTER TABLE lanes RENAME code TO lane");
+        "ALTER TABLE lanes RENAME code TO lane",
+        "ALTER TABLE lanes ALTER lane TYPE BIGINT USING lane + 0");
     long last = first.commit("DELETE FROM lanes");
     run("follow lanes --name lanes --to kafka:/lanes --until-delta " + last).succeeded();
     for (int partition = 0; partition < 3; partition++) {
       List<String> events = events("lanes", partition, last);
       assertThat(ids(events, "delete")).isNotEmpty().isEqualTo(ids(events, "insert"));
+      assertThat(ids(events, "delete")).hasSize(2 * Set.copyOf(ids(events, "delete")).size());
     }
   }
 
@@ -453,7 +651,7 @@ class FeedsTest extends OnCluster {
           changeOrdersUntilFollowed(source, random, both);
           cluster.kill(node);
           changeOrdersUntilFollowed(source, random, both);
-          both.forEach(FeedsTest::kill);
+          stopCommands();
           cluster.up();
         }
         // Some of these rows end each partition.

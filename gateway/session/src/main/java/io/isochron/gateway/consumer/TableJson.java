@@ -18,6 +18,9 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.time.ZoneOffset;
+import java.util.Iterator;
+import java.util.List;
+import io.isochron.catalog.state.LogicalTable;
 
 /** Describes a table as it was at a delta, for a consumer. */
 final class TableJson {
@@ -52,9 +55,9 @@ final class TableJson {
       }
       json.writeEndArray();
       json.writeArrayFieldStart("first_names");
-      Schema first = table.schemaAt(table.createdAt());
+      Iterator<String> first = firstKeyNames(state, table).iterator();
       for (Column column : schema.columns()) {
-        json.writeString(first.columnInPlace(ColumnIds.nth(column.id())).orElse(column).name());
+        json.writeString(schema.isKey(column) ? first.next() : column.name());
       }
       json.writeEndArray();
       json.writeArrayFieldStart("old_values");
@@ -67,6 +70,22 @@ final class TableJson {
       throw new UncheckedIOException(e);
     }
     return text.toString();
+  }
+
+  /** The names that the key had when it last got another width, or ceased or began to be hidden. */
+  private static List<String> firstKeyNames(CatalogState state, Table table) {
+    List<String> first = List.of();
+    for (Table generation : LogicalTable.of(state, table).generations()) {
+      Schema schema = generation.schemaAt(generation.createdAt());
+      List<String> names = schema.columns().stream().filter(schema::isKey).map(Column::name).toList();
+      if (names.size() != first.size() || names.contains(Schema.HIDDEN_KEY) != first.contains(Schema.HIDDEN_KEY)) {
+        first = names;
+      }
+      if (generation.id() == table.id()) {
+        break;
+      }
+    }
+    return first;
   }
 
   private static String text(Column column, Backfill backfill) {

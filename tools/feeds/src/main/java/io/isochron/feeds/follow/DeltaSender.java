@@ -103,30 +103,36 @@ final class DeltaSender {
     };
   }
 
+  /** All that goes by the tables' old names comes first, since another table may take one. */
   private void sendAlone(Delta delta) throws SQLException {
     long number = delta.number();
     long previous = delta.previous();
     long count = 0;
     for (Action action : delta.actions()) {
       switch (action) {
-        case Action.Write(TableShape table) ->
-            count += stream(delta, table, table.netChanges(previous, number));
-        case Action.Begin(TableShape table) -> {
-          sendColumns(delta, table, table);
-          count += stream(delta, table, table.everyRow(number, number, false));
-        }
-        case Action.Alter(TableShape old, TableShape table) -> {
-          sendColumns(delta, old, table);
-          count += stream(delta, table, table.netChanges(previous, number));
-        }
-        case Action.Rebuild(TableShape old, TableShape table) -> {
-          count += stream(delta, old, old.everyRow(previous, number, true));
-          sendColumns(delta, old, table);
-          count += stream(delta, table, table.everyRow(number, number, false));
-        }
+        case Action.Rebuild(TableShape old, _) -> count += stream(delta, old, old.everyRow(previous, number, true));
         case Action.Drop(TableShape old) -> send(delta, old, "drop", "");
         case Action.Recovery() -> send(delta, null, "recovery", ",\"previous_delta\":" + previous);
+        case Action.Write _, Action.Begin _, Action.Alter _ -> {}
       }
+    }
+    for (Action action : delta.actions()) {
+      switch (action) {
+        case Action.Alter(TableShape old, TableShape table) -> sendColumns(delta, old, table);
+        case Action.Rebuild(TableShape old, TableShape table) -> sendColumns(delta, old, table);
+        case Action.Begin(TableShape table) -> sendColumns(delta, table, table);
+        case Action.Write _, Action.Drop _, Action.Recovery _ -> {}
+      }
+    }
+    for (Action action : delta.actions()) {
+      count +=
+          switch (action) {
+            case Action.Write(TableShape table) -> stream(delta, table, table.netChanges(previous, number));
+            case Action.Alter(_, TableShape table) -> stream(delta, table, table.netChanges(previous, number));
+            case Action.Begin(TableShape table) -> stream(delta, table, table.everyRow(number, number, false));
+            case Action.Rebuild(_, TableShape table) -> stream(delta, table, table.everyRow(number, number, false));
+            case Action.Drop _, Action.Recovery _ -> 0;
+          };
     }
     sendEnd(delta, count);
   }

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends events in Kafka's transactions. Each also stores its last delta, as the metadata of a
- * consumer group's offset, so Kafka itself says where to go on.
+ * consumer group's offset, so Kafka itself says where to go on. The offset is the number of partitions that rows are spread over,
+ * which stays as it first was, so that each row's events stay in order.
  */
 public final class KafkaOutlet implements Outlet {
   private static final byte[] KEY_OF_NO_ROW = "{}".getBytes(UTF_8);
@@ -42,6 +43,7 @@ public final class KafkaOutlet implements Outlet {
       KafkaProducer<byte[], byte[]> producer,
       ConsumerGroupMetadata group,
       int partitions,
+      int ofRows,
       String identity) {}
 
   /** {@code startIsNamed} if the user has said where to begin should Kafka not know. */
@@ -69,16 +71,14 @@ public final class KafkaOutlet implements Outlet {
             new ByteArrayDeserializer(),
             new ByteArrayDeserializer())) {
       var producer = producer(id);
-      session = new Session(producer, reader.groupMetadata(), 0, consumer.identity());
+      session = new Session(producer, reader.groupMetadata(), 0, 0, consumer.identity());
       // This fences any earlier follower, and settles its transaction.
       producer.initTransactions();
-      session =
-          new Session(
-              producer,
-              reader.groupMetadata(),
-              producer.partitionsFor(topic.name()).size(),
-              consumer.identity());
-      long delta = position(consumer, reader.committed(Set.of(first)).get(first));
+      int partitions = producer.partitionsFor(topic.name()).size();
+      OffsetAndMetadata stored = reader.committed(Set.of(first)).get(first);
+      int ofRows = stored == null || stored.offset() == 0 ? partitions : Math.clamp(stored.offset(), 1, partitions);
+      session = new Session(producer, reader.groupMetadata(), partitions, ofRows, consumer.identity());
+      long delta = position(consumer, stored);
       producer.beginTransaction();
       commit(delta);
       hasOpened = true;
@@ -146,7 +146,7 @@ public final class KafkaOutlet implements Outlet {
           open.producer.send(
               new ProducerRecord<>(
                   topic.name(),
-                  Utils.toPositive(event.keyHash()) % open.partitions,
+                  Utils.toPositive(event.keyHash()) % open.ofRows,
                   key,
                   event.json()));
         }
@@ -161,7 +161,7 @@ public final class KafkaOutlet implements Outlet {
     Session open = requireNonNull(session);
     try {
       open.producer.sendOffsetsToTransaction(
-          Map.of(first, new OffsetAndMetadata(0, open.identity + " delta " + delta)), open.group);
+          Map.of(first, new OffsetAndMetadata(open.ofRows, open.identity + " delta " + delta)), open.group);
       open.producer.commitTransaction();
       open.producer.beginTransaction();
     } catch (KafkaException e) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name its logical type's, without the package; empty if it has none
  * @param scale that of a decimal
- * @param forNull the JSON of an optional field's default, which the converter may write for a NULL
+ * @param usual the JSON of its default
  * @param parts a struct's fields by name, or an array's elements under {@link #ITEMS}
  */
 record ConnectSchema(
@@ -21,9 +21,15 @@ record ConnectSchema(
     String type,
     String name,
     int scale,
-    @Nullable String forNull,
+    boolean optional,
+    @Nullable String usual,
     Map<String, ConnectSchema> parts) {
   static final String ITEMS = "";
+
+  /** What the converter may write in place of a NULL. */
+  @Nullable String forNull() {
+    return optional ? usual : null;
+  }
 
   /** Reads the schema that a parser is at. */
   static ConnectSchema read(JsonParser json) throws IOException {
@@ -62,6 +68,6 @@ record ConnectSchema(
       }
       json.skipChildren();
     }
-    return new ConnectSchema(field, type, name, scale, optional ? usual : null, parts);
+    return new ConnectSchema(field, type, name, scale, optional, usual, parts);
   }
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.isochron.client.Sql;
+import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
 import java.time.DateTimeException;
@@ -18,7 +20,10 @@ final class DebeziumDecoder implements Decoder {
   private static final byte[] SCHEMA_FIRST = "{\"schema\":{".getBytes(UTF_8);
 
   /** The header of a delete that is half of a change of key. */
-  private static final String NEW_KEY = "__debezium.newkey";
+  static final String NEW_KEY = "__debezium.newkey";
+
+  /** That of its create. */
+  private static final String OLD_KEY = "__debezium.oldkey";
 
   private final LineBuilder line;
   private final DebeziumValues values;
@@ -48,7 +53,7 @@ final class DebeziumDecoder implements Decoder {
     byte[] value = record.value();
     Envelope envelope = value == null ? null : envelope(value);
     boolean isTombstone = envelope == null || envelope.isNull;
-    if (isTombstone && record.headers().lastHeader(TopicReader.AFTER_GAP) != null) {
+    if (isTombstone && (has(record, TopicReader.AFTER_GAP) || has(record, Compaction.IN_DOUBT))) {
       return deleteByKey(record);
     }
     // Any other tombstone follows its delete, and a message changes no table.
@@ -78,12 +83,48 @@ final class DebeziumDecoder implements Decoder {
     }
     List<String> unlogged = readRow(value, envelope, deletes ? "before" : "after", deletes);
     Line read = line.finish(record, deletes);
-    if (deletes && record.headers().lastHeader(NEW_KEY) != null) {
-      return read.as(new KeyChange.From(source(value, envelope), line.keyCondition()));
+    if (deletes) {
+      read = line.anyKeyValue(DoubtfulKey::isFiller) ? read.doubting(doubtfulKey(value, envelope)) : read;
+      return has(record, NEW_KEY)
+          ? read.as(new KeyChange.From(source(value, envelope), line.keyValues()), null)
+          : read;
     }
-    return deletes || unlogged.isEmpty() || envelope.op.equals("u")
-        ? read
-        : read.as(new KeyChange.To(source(value, envelope), unlogged));
+    if (unlogged.isEmpty()) {
+      return has(record, OLD_KEY) ? read.as(new KeyChange.To(source(value, envelope)), null) : read;
+    }
+    Unlogged lacking = new Unlogged(line.keyValues(), unlogged);
+    if (lacking.key().isEmpty()) {
+      throw SqlState.NOT_SUPPORTED.error(lacking.refusal("it has no key to find them by"));
+    }
+    if (has(record, Compaction.IN_DOUBT)) {
+      throw SqlState.NOT_SUPPORTED.error(lacking.refusal("Kafka may have compacted their last change away"));
+    }
+    return read.as(envelope.op.equals("u") ? null : new KeyChange.To(source(value, envelope)), lacking);
+  }
+
+  /** Null unless the source has surely logged a value outside the key. */
+  private @Nullable DoubtfulKey doubtfulKey(byte[] value, Envelope envelope) throws IOException {
+    ConnectSchema row = envelope.schema == null ? null : envelope.schema.parts().get("before");
+    List<String> logged = new ArrayList<>();
+    boolean hasOther = false;
+    try (JsonParser json = JsonDecoder.at(value, envelope.before)) {
+      for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+        json.nextToken();
+        int column = line.column(name);
+        Field field = column == LineBuilder.IGNORED ? null : line.field(column);
+        String text = field == null ? null : values.surelyLogged(json, field.type(), row == null ? null : row.parts().get(name));
+        if (field != null && field.isExact() && text != null) {
+          logged.add("%s = CAST(%s AS %s)".formatted(Sql.identifier(field.name()), Sql.literal(text), field.type()));
+          hasOther |= !line.isKey(column);
+        }
+        json.skipChildren();
+      }
+    }
+    return hasOther ? new DoubtfulKey(line.keyValues(), String.join(" AND ", logged)) : null;
+  }
+
+  private static boolean has(ConsumerRecord<?, ?> record, String header) {
+    return record.headers().lastHeader(header) != null;
   }
 
   /** Kafka may have compacted the delete away. */
@@ -108,9 +149,9 @@ final class DebeziumDecoder implements Decoder {
     }
     if (key == null && envelope.before >= 0 && envelope.after >= 0) {
       readRow(record.value(), envelope, "before", true);
-      String old = line.keyCondition();
+      String old = line.keyValues();
       readRow(record.value(), envelope, "after", true);
-      if (!old.isEmpty() && !old.equals(line.keyCondition())) {
+      if (!old.isEmpty() && !old.equals(line.keyValues())) {
         throw SqlState.NOT_SUPPORTED.error(
             "it gives a row another key in one event, as for a source with no primary key; update the row yourself");
       }

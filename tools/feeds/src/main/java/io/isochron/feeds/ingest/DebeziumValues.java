@@ -8,6 +8,7 @@ import io.isochron.core.schema.DataType;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -76,6 +77,21 @@ final class DebeziumValues {
     try (JsonParser again = JsonDecoder.JSON.createParser(sent)) {
       again.nextToken();
       return sent.equals(UNLOGGED_NUMBERS) ? UNLOGGED : textOrUnlogged(again, type, schema);
+    }
+  }
+
+  /** An old value, unless Debezium may have made it up, or it cannot be compared. */
+  @Nullable String surelyLogged(JsonParser json, DataType type, @Nullable ConnectSchema schema) throws IOException {
+    if (!json.currentToken().isScalarValue()
+        || type.kind() == DataType.Kind.JSON
+        || schema != null && JsonDecoder.whole(json).equals(schema.usual())) {
+      return null;
+    }
+    try {
+      String text = textOrUnlogged(json, type, schema);
+      return text == null || text.equals(UNLOGGED) || DoubtfulKey.isFiller(text) ? null : text;
+    } catch (IllegalArgumentException | DateTimeException | ArithmeticException e) {
+      return null;
     }
   }
 

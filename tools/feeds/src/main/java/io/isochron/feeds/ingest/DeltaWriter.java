@@ -1,5 +1,7 @@
 package io.isochron.feeds.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.client.Sql;
 import io.isochron.client.wire.ServerError;
 import io.isochron.client.wire.WireConnection;
@@ -8,19 +10,17 @@ import io.isochron.core.error.SqlState;
 import io.isochron.feeds.GatewayLink;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.util.ListIterator;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Commits lines together with their offsets. One thread at a time. */
 final class DeltaWriter {
   private static final int BLOCK_BYTES = 256 << 10;
+  private static final int KEYS_A_QUERY = 500;
 
   /** A delta holds its table for as long as its statements take. */
   private static final int MOST_STATEMENTS = 1000;
@@ -40,94 +40,39 @@ final class DeltaWriter {
 
   private final GatewayLink link;
   private final TargetTable table;
+  private final Position position;
   private final List<Offsets> offsets;
   private final Consumer<String> progress;
 
-  DeltaWriter(
-      GatewayLink link, TargetTable table, List<Offsets> offsets, Consumer<String> progress) {
+  DeltaWriter(GatewayLink link, TargetTable table, Position position, Consumer<String> progress) {
     this.link = link;
     this.table = table;
-    this.offsets = new ArrayList<>(offsets);
+    this.position = position;
     this.progress = progress;
+    offsets = position.series(Position.Fact.OFFSETS);
   }
 
-  /**
-   * A row that changes its key takes along the values that its create lacks. So a delta ends before
-   * its delete, and the create's partition waits for that.
-   */
-  Outcome write(List<Line> lines) throws SQLException {
-    Map<String, String> lacking = new HashMap<>();
-    for (Line line : lines) {
-      if (line.keyChange() instanceof KeyChange.To to) {
-        lacking.put(to.id(), Sql.identifiers(to.lacking()));
-      }
-    }
-    return lacking.isEmpty() ? writeWhole(lines) : writeCompleting(lines, lacking);
+  Position position() {
+    return position;
   }
 
-  private Outcome writeCompleting(List<Line> lines, Map<String, String> lacking)
-      throws SQLException {
-    Map<Integer, Deque<Line>> partitions =
-        lines.stream()
-            .collect(
-                Collectors.groupingBy(Line::partition, Collectors.toCollection(ArrayDeque::new)));
-    Map<String, byte[]> found = new HashMap<>();
-    List<Line> ready = new ArrayList<>();
-    for (boolean moved = true; moved; ) {
-      moved = false;
-      for (Deque<Line> left : partitions.values()) {
-        for (; !left.isEmpty(); left.remove(), moved = true) {
-          Line line = left.element();
-          KeyChange half = line.keyChange();
-          String columns = half == null ? null : lacking.get(half.id());
-          if (columns != null && half instanceof KeyChange.From from) {
-            Outcome before = writeWhole(ready);
-            if (!(before instanceof Outcome.Saved)) {
-              return before;
-            }
-            ready.clear();
-            valuesOf(from, columns).ifPresent(it -> found.put(from.id(), it));
-          } else if (columns != null && half instanceof KeyChange.To to) {
-            byte[] values = found.remove(to.id());
-            if (values == null) {
-              break;
-            }
-            line = line.completedBy(columns, values);
-          }
-          ready.add(line);
+  /** Stores a fact's number for each partition, where that is news. */
+  Outcome store(Position.Fact fact, List<Long> numbers) throws SQLException {
+    for (ListIterator<Offsets> series = position.series(fact).listIterator(); series.hasNext(); ) {
+      Offsets last = series.next();
+      Offsets next = last.followedBy(numbers.subList(last.firstPartition(), last.firstPartition() + last.next().size()));
+      if (!next.next().equals(last.next())) {
+        Outcome outcome = commit(next, List.of(), _ -> {});
+        if (!(outcome instanceof Outcome.Saved)) {
+          return outcome;
         }
+        series.set(next);
       }
     }
-    Outcome outcome = writeWhole(ready);
-    Line stuck = partitions.values().stream().flatMap(Deque::stream).findFirst().orElse(null);
-    return outcome instanceof Outcome.Saved
-            && stuck != null
-            && stuck.keyChange() instanceof KeyChange.To to
-        ? new Outcome.Refused(
-            new BadRecord(
-                stuck.partition(),
-                stuck.offset(),
-                SqlState.NOT_SUPPORTED.code(),
-                "it makes a row without the large values of %s, which the source logs again only under REPLICA IDENTITY FULL; copy the row yourself"
-                    .formatted(Sql.identifiers(to.lacking()))))
-        : outcome;
+    return new Outcome.Saved();
   }
 
-  /** Some columns of a row, as a line of CSV. */
-  private Optional<byte[]> valuesOf(KeyChange.From from, String columns) throws SQLException {
-    String copy =
-        "COPY (SELECT %s FROM %s WHERE %s) TO STDOUT (FORMAT csv)"
-            .formatted(columns, table.sqlName(), from.row());
-    return link.retrying(
-        connection -> {
-          ByteSink row = new ByteSink();
-          connection.copyOut(
-              copy, it -> row.write(it.array(), it.arrayOffset() + it.position(), it.remaining()));
-          return Optional.of(row.toArray()).filter(it -> it.length > 0);
-        });
-  }
-
-  private Outcome writeWhole(List<Line> lines) throws SQLException {
+  Outcome write(List<Line> lines) throws SQLException {
     Outcome outcome = new Outcome.Saved();
     for (int series = 0; series < offsets.size() && outcome instanceof Outcome.Saved; series++) {
       outcome =
@@ -151,13 +96,14 @@ final class DeltaWriter {
       return writeInHalves(series, lines);
     }
     try {
-      Outcome outcome = link.retrying(connection -> commit(connection, next, runs));
-      offsets.set(series, next);
-      return outcome;
-    } catch (ServerError e) {
-      if (ServerError.is(e, SqlState.UNIQUE_VIOLATION) && isTaken(next)) {
-        return new Outcome.Overtaken();
+      Outcome outcome = commit(next, runs, progress);
+      if (outcome instanceof Outcome.Saved) {
+        offsets.set(series, next);
       }
+      if (!(outcome instanceof Outcome.Refused) || lines.size() == 1) {
+        return outcome;
+      }
+    } catch (ServerError e) {
       String state = String.valueOf(e.getSQLState());
       if (!state.startsWith("22")
           && !state.startsWith("23")
@@ -171,8 +117,8 @@ final class DeltaWriter {
         return new Outcome.Refused(
             new BadRecord(line.partition(), line.offset(), state, column + Sql.message(e)));
       }
-      return writeInHalves(series, lines);
     }
+    return writeInHalves(series, lines);
   }
 
   private Outcome writeInHalves(int series, List<Line> lines) throws SQLException {
@@ -182,15 +128,22 @@ final class DeltaWriter {
         : first;
   }
 
-  private boolean isTaken(Offsets next) throws SQLException {
-    return !link.run("SELECT delta FROM sys.deltas WHERE label = " + Sql.literal(next.label()))
-        .isEmpty();
+  private Outcome commit(Offsets next, List<List<Line>> runs, Consumer<String> told) throws SQLException {
+    try {
+      return link.retrying(connection -> commit(connection, next, runs, told));
+    } catch (ServerError e) {
+      if (ServerError.is(e, SqlState.UNIQUE_VIOLATION)
+          && !link.retrying(it -> Offsets.ofLabel(it, "delta", next.label())).isEmpty()) {
+        return new Outcome.Overtaken();
+      }
+      throw e;
+    }
   }
 
-  private Outcome commit(WireConnection connection, Offsets next, List<List<Line>> runs)
+  private Outcome commit(WireConnection connection, Offsets next, List<List<Line>> runs, Consumer<String> told)
       throws SQLException {
     connection.run(
-        "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '1min'; SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL label = %s; SET LOCAL fingerprint = %s; LOCK TABLE %s"
+        "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '1min'; SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL own_changes = 'visible'; SET LOCAL label = %s; SET LOCAL fingerprint = %s; LOCK TABLE %s"
             .formatted(
                 Sql.literal(next.label()), Sql.literal(next.fingerprint()), table.sqlName()));
     if (!table.isCurrent(connection)) {
@@ -198,15 +151,48 @@ final class DeltaWriter {
       return new Outcome.TableChanged();
     }
     for (List<Line> run : runs) {
+      BadRecord bad = unfitAmong(connection, run);
+      if (bad != null) {
+        connection.run("ROLLBACK");
+        return new Outcome.Refused(bad);
+      }
       copy(connection, run);
     }
     if (runs.isEmpty()) {
       connection.run("SELECT write_id()"); // This makes a delta though there is no row.
     }
     String delta = connection.run("COMMIT; SELECT last_commit_delta()").getFirst();
-    progress.accept(
+    told.accept(
         "delta %s: %d records".formatted(delta, runs.stream().mapToInt(List::size).sum()));
     return new Outcome.Saved();
+  }
+
+  /** Null if the table's rows are as the lines assume. Of several lines, it may name another. */
+  private @Nullable BadRecord unfitAmong(WireConnection connection, List<Line> run) throws SQLException {
+    for (Line line : run) {
+      DoubtfulKey key = line.doubtfulKey();
+      if (key != null && key.isAnotherRows(connection, table)) {
+        return unfit(line, DoubtfulKey.REFUSAL);
+      }
+    }
+    List<Line> partial = run.stream().filter(it -> it.unlogged() != null).toList();
+    return hasRowsOf(connection, partial)
+        ? null
+        : unfit(partial.getFirst(), requireNonNull(partial.getFirst().unlogged()).refusal("the table does not have them"));
+  }
+
+  private static BadRecord unfit(Line line, String cause) {
+    return new BadRecord(line.partition(), line.offset(), SqlState.NOT_SUPPORTED.code(), cause);
+  }
+
+  private boolean hasRowsOf(WireConnection connection, List<Line> partial) throws SQLException {
+    Stream<String> all = partial.stream().map(it -> requireNonNull(it.unlogged()).key()).distinct();
+    for (List<String> keys : all.gather(Gatherers.windowFixed(KEYS_A_QUERY)).toList()) {
+      if (Long.parseLong(connection.run("SELECT count(*)" + table.rowsOf(keys)).getFirst()) < keys.size()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void copy(WireConnection connection, List<Line> run) throws SQLException {

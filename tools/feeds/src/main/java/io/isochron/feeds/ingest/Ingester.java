@@ -8,12 +8,14 @@ import io.isochron.core.error.SqlState;
 import io.isochron.feeds.GatewayLink;
 import io.isochron.feeds.ingest.Decoder.Decoded;
 import io.isochron.feeds.ingest.DeltaWriter.Outcome;
-import io.isochron.feeds.ingest.TopicReader.Layout;
+import io.isochron.feeds.ingest.Position.Fact;
+import io.isochron.feeds.ingest.TopicAdmin.Layout;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +23,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -63,11 +64,11 @@ public final class Ingester {
 
   public void run() throws SQLException {
     try (link;
-        TopicReader reader = new TopicReader(ingest.topic(), ingest.skips())) {
+        TopicAdmin admin = new TopicAdmin(ingest.topic())) {
       TargetTable.describe(link.connect(), ingest.sqlTable());
       for (boolean done = false; !done; ) {
         try {
-          done = runFromStoredOffsets(reader);
+          done = runFromStoredOffsets(admin);
         } catch (RetriableException e) {
           if (!hasStarted) {
             throw e;
@@ -81,25 +82,39 @@ public final class Ingester {
   }
 
   /** Returns whether all is done, and not to start over. */
-  private boolean runFromStoredOffsets(TopicReader reader) throws SQLException {
-    Layout layout = awaitTopic(reader);
+  private boolean runFromStoredOffsets(TopicAdmin admin) throws SQLException {
+    Layout layout = awaitTopic(admin);
     TargetTable table = link.retrying(it -> TargetTable.describe(it, ingest.sqlTable()));
-    List<Offsets> offsets = storedOffsets(reader, layout, table);
-    reader.seek(layout, offsets.stream().flatMap(it -> it.next().stream()).toList());
+    try (TopicReader reader = new TopicReader(admin, layout);
+        DeleteSearch search = new DeleteSearch(admin, layout, Decoder.of(ingest, table))) {
+      return runFromStoredOffsets(admin, layout, table, reader, search);
+    }
+  }
+
+  private boolean runFromStoredOffsets(TopicAdmin admin, Layout layout, TargetTable table, TopicReader reader, DeleteSearch search) throws SQLException {
+    Position position = storedPosition(reader, layout, table);
+    reader.seek(position.of(Fact.OFFSETS), position.of(Fact.EPOCHS), ingest.skips());
     spare = List.of();
-    List<Long> end = ingest.stopsAtEnd() ? reader.latest(layout) : List.of(Long.MAX_VALUE);
-    DeltaWriter writer = new DeltaWriter(link, table, offsets, progress);
+    List<Long> end = ingest.stopsAtEnd() ? reader.latest() : List.of(Long.MAX_VALUE);
+    Compaction compaction =
+        new Compaction(
+            position.of(Fact.DOUBTS),
+            () -> ingest.format() == Ingest.Format.DEBEZIUM && admin.mayBeCompacted(),
+            reader::latest);
+    DeltaWriter writer = new DeltaWriter(link, table, position, progress);
+    KeyChanges rows = new KeyChanges(writer, new OldRows(link, table, position), search);
     FutureTask<Outcome> writing = begin(Outcome.Saved::new);
     boolean atEnd = false;
     Outcome outcome;
     try {
       while (!atEnd) {
-        List<CompletableFuture<Decoded>> parts = gather(reader, table, end, writing);
+        List<CompletableFuture<Decoded>> parts = gather(reader, compaction, table, end, writing);
         if (!(await(writing) instanceof Outcome.Saved)
-            || !reader.layout().equals(Optional.of(layout))) {
+            || !admin.layout().equals(Optional.of(layout))) {
           break;
         }
-        writing = begin(() -> write(writer, parts));
+        Map<Fact, List<Long>> facts = Map.of(Fact.EPOCHS, reader.epochs(), Fact.DOUBTS, compaction.doubtedBefore());
+        writing = begin(() -> write(writer, facts, rows, parts));
         atEnd = spare.isEmpty() && reader.hasReached(end);
       }
     } finally {
@@ -107,7 +122,7 @@ public final class Ingester {
     }
     switch (outcome) {
       case Outcome.Saved() -> {
-        return atEnd;
+        return atEnd && rows.hasWrittenAll();
       }
       case Outcome.TableChanged() -> {}
       case Outcome.Overtaken() -> awaitQuiet(reader, layout, table);
@@ -120,9 +135,9 @@ public final class Ingester {
     return false;
   }
 
-  private Layout awaitTopic(TopicReader reader) {
+  private Layout awaitTopic(TopicAdmin admin) {
     for (boolean told = false; ; told = true) {
-      Optional<Layout> layout = reader.layout();
+      Optional<Layout> layout = admin.layout();
       hasStarted = true;
       if (layout.isPresent()) {
         return layout.get();
@@ -135,29 +150,24 @@ public final class Ingester {
     }
   }
 
-  private List<Offsets> storedOffsets(TopicReader reader, Layout layout, TargetTable table)
+  private Position storedPosition(TopicReader reader, Layout layout, TargetTable table)
       throws SQLException {
-    String stream = "%s (%s) into %s".formatted(ingest.topic().name(), layout.id(), table.origin());
+    String topic = "%s (%s)".formatted(ingest.topic().name(), layout.id());
     // Without its first records, Debezium's topic lacks every row that has not changed since.
     List<Long> earliest =
         ingest.format() == Ingest.Format.DEBEZIUM
             ? Collections.nCopies(layout.partitions(), 0L)
-            : reader.earliest(layout);
-    List<Offsets> all = new ArrayList<>();
-    for (List<Long> some :
-        earliest.stream().gather(Gatherers.windowFixed(Offsets.PARTITIONS)).toList()) {
-      all.add(link.retrying(it -> Offsets.read(it, stream, all.size() * Offsets.PARTITIONS, some)));
-    }
-    return all;
+            : reader.earliest();
+    return link.retrying(it -> new Position(it, topic, table, earliest));
   }
 
   /** Stands by for as long as another instance makes progress. */
   private void awaitQuiet(TopicReader reader, Layout layout, TargetTable table)
       throws SQLException {
-    List<Offsets> seen = storedOffsets(reader, layout, table);
+    List<Offsets> seen = storedPosition(reader, layout, table).series(Fact.OFFSETS);
     for (boolean told = false; ; told = true) {
       LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
-      List<Offsets> now = storedOffsets(reader, layout, table);
+      List<Offsets> now = storedPosition(reader, layout, table).series(Fact.OFFSETS);
       if (now.equals(seen)) {
         return;
       } else if (!told) {
@@ -169,7 +179,7 @@ public final class Ingester {
 
   /** Fetches the records of the next delta, and has other threads decode them. */
   private List<CompletableFuture<Decoded>> gather(
-      TopicReader reader, TargetTable table, List<Long> end, FutureTask<Outcome> writing)
+      TopicReader reader, Compaction compaction, TargetTable table, List<Long> end, FutureTask<Outcome> writing)
       throws SQLException {
     List<CompletableFuture<Decoded>> parts = new ArrayList<>();
     long due = System.nanoTime() + IDLE_CHECK.toNanos();
@@ -181,7 +191,7 @@ public final class Ingester {
       if (isOver || spare.isEmpty() && reader.hasReached(end)) {
         break;
       }
-      List<ConsumerRecord<byte[], byte[]>> fetched = spare.isEmpty() ? reader.poll(POLL) : spare;
+      List<ConsumerRecord<byte[], byte[]>> fetched = spare.isEmpty() ? compaction.marked(reader.poll(POLL)) : spare;
       List<ConsumerRecord<byte[], byte[]>> taken =
           fetched.subList(0, Math.min(fetched.size(), ingest.mostRecords() - count));
       spare = List.copyOf(fetched.subList(taken.size(), fetched.size()));
@@ -196,24 +206,32 @@ public final class Ingester {
       }
     }
     if (spare.isEmpty()) {
-      parts.add(CompletableFuture.completedFuture(new Decoded(reader.passed(), null)));
+      List<Line> passed = reader.passed();
+      compaction.sawGapsIn(passed.stream().map(Line::partition).toList());
+      parts.add(CompletableFuture.completedFuture(new Decoded(passed, null)));
     }
     return parts;
   }
 
-  private static Outcome write(DeltaWriter writer, List<CompletableFuture<Decoded>> parts)
+  private static Outcome write(DeltaWriter writer, Map<Fact, List<Long>> facts, KeyChanges rows, List<CompletableFuture<Decoded>> parts)
       throws SQLException {
+    for (var fact : facts.entrySet()) {
+      Outcome outcome = writer.store(fact.getKey(), fact.getValue());
+      if (!(outcome instanceof Outcome.Saved)) {
+        return outcome;
+      }
+    }
     List<Line> lines = new ArrayList<>();
     for (CompletableFuture<Decoded> part : parts) {
       Decoded decoded = part.join();
       lines.addAll(decoded.lines());
       BadRecord bad = decoded.bad();
       if (bad != null) {
-        Outcome before = writer.write(lines);
+        Outcome before = rows.write(lines);
         return before instanceof Outcome.Saved ? new Outcome.Refused(bad) : before;
       }
     }
-    return writer.write(lines);
+    return rows.write(lines);
   }
 
   private static FutureTask<Outcome> begin(Callable<Outcome> write) {

@@ -1,7 +1,5 @@
 package io.isochron.feeds.ingest;
 
-import java.util.List;
-
 /**
  * Half of a change of key, which Debezium sends as a delete and a create, in any two partitions.
  */
@@ -9,9 +7,9 @@ sealed interface KeyChange {
   /** The same in both halves. */
   String id();
 
-  /** The delete, with the SQL condition that finds its row. */
-  record From(String id, String row) implements KeyChange {}
+  /** The delete, with its row's key as {@link LineBuilder#keyValues} gives it. */
+  record From(String id, String key) implements KeyChange {}
 
-  /** A create that lacks the values of some columns, which only the old row has. */
-  record To(String id, List<String> lacking) implements KeyChange {}
+  /** The create. */
+  record To(String id) implements KeyChange {}
 }

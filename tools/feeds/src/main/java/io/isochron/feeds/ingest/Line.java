@@ -1,5 +1,8 @@
 package io.isochron.feeds.ingest;
 
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.client.Sql;
 import io.isochron.core.bytes.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +21,11 @@ record Line(
     byte[] csv,
     long keyHash,
     Effect effect,
-    @Nullable KeyChange keyChange) {
+    @Nullable KeyChange keyChange,
+    @Nullable Unlogged unlogged,
+    @Nullable DoubtfulKey doubtfulKey) {
   Line(int partition, long offset, String columns, byte[] csv, long keyHash, Effect effect) {
-    this(partition, offset, columns, csv, keyHash, effect, null);
+    this(partition, offset, columns, csv, keyHash, effect, null, null, null);
   }
 
   /** What a line does to its row. */
@@ -41,12 +46,17 @@ record Line(
     return new Line(partition, offset, "", Bytes.EMPTY, 0, Effect.UPSERT);
   }
 
-  Line as(KeyChange half) {
-    return new Line(partition, offset, columns, csv, keyHash, effect, half);
+  Line as(@Nullable KeyChange half, @Nullable Unlogged lacking) {
+    return new Line(partition, offset, columns, csv, keyHash, effect, half, lacking, doubtfulKey);
   }
 
-  /** With a line of CSV for more columns. */
-  Line completedBy(String more, byte[] values) {
+  Line doubting(@Nullable DoubtfulKey key) {
+    return new Line(partition, offset, columns, csv, keyHash, effect, keyChange, unlogged, key);
+  }
+
+  /** With a line of CSV for its unlogged columns. */
+  Line completedBy(byte[] values) {
+    String more = Sql.identifiers(requireNonNull(unlogged).columns());
     byte[] joined = Arrays.copyOf(values, values.length + csv.length);
     joined[values.length - 1] = ',';
     System.arraycopy(csv, 0, joined, values.length, csv.length);

@@ -23,6 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -129,17 +131,23 @@ final class LineBuilder {
     return table.key().stream().allMatch(it -> names.stream().anyMatch(it::equalsIgnoreCase));
   }
 
-  /** The values that the key has been given, as a condition in SQL. */
-  String keyCondition() {
+  /** The values that the key has been given, as a row in SQL; empty if it has been given none. */
+  String keyValues() {
+    IntPredicate hasValue = it -> given.get(it) && starts[it] >= 0;
+    if (key.stream().noneMatch(hasValue)) {
+      return "";
+    }
     return key.stream()
-        .filter(it -> given.get(it) && starts[it] >= 0)
-        .mapToObj(
-            it ->
-                Sql.identifier(field(it).name())
-                    + " = "
-                    + Sql.literal(
-                        new String(values.array(), starts[it], ends[it] - starts[it], UTF_8)))
-        .collect(Collectors.joining(" AND "));
+        .mapToObj(it -> hasValue.test(it) ? Sql.literal(text(it)) : "NULL")
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  boolean anyKeyValue(Predicate<String> test) {
+    return key.stream().anyMatch(it -> given.get(it) && starts[it] >= 0 && test.test(text(it)));
+  }
+
+  private String text(int column) {
+    return new String(values.array(), starts[column], ends[column] - starts[column], UTF_8);
   }
 
   void set(int column, @Nullable String text) {

@@ -35,9 +35,7 @@ record Offsets(String series, long number, int firstPartition, List<Long> next) 
     String fingerprint = "";
     for (long step = 1, missing = Long.MAX_VALUE; found + 1 < missing; step *= 2) {
       long tried = missing == Long.MAX_VALUE ? step : (found + missing) / 2;
-      List<String> row =
-          connection.run(
-              "SELECT fingerprint FROM sys.deltas WHERE label = " + Sql.literal(series + tried));
+      List<String> row = ofLabel(connection, "fingerprint", series + tried);
       if (row.isEmpty()) {
         missing = tried;
       } else {
@@ -71,7 +69,33 @@ record Offsets(String series, long number, int firstPartition, List<Long> next) 
     for (Line line : lines) {
       moved[line.partition() - firstPartition] = line.offset() + 1;
     }
-    return new Offsets(series, number + 1, firstPartition, Arrays.stream(moved).boxed().toList());
+    return followedBy(Arrays.stream(moved).boxed().toList());
+  }
+
+  Offsets followedBy(List<Long> others) {
+    return new Offsets(series, number + 1, firstPartition, others);
+  }
+
+  /** For a line that these offsets have passed. */
+  long deltaThatApplied(WireConnection connection, Line line) throws SQLException {
+    long past = number;
+    for (long before = 0, step = 1; before + 1 < past; step *= 2) {
+      long tried = Math.max(past - step, (before + past) / 2);
+      String[] then =
+          ofLabel(connection, "fingerprint", series + tried).getFirst().split(",", -1);
+      int place = line.partition() - firstPartition;
+      if (place < then.length && Long.parseLong(then[place]) > line.offset()) {
+        past = tried;
+      } else {
+        before = tried;
+      }
+    }
+    return Long.parseLong(ofLabel(connection, "delta", series + past).getFirst());
+  }
+
+  /** A column of a label's delta; nothing if it has not committed. */
+  static List<String> ofLabel(WireConnection connection, String column, String label) throws SQLException {
+    return connection.run("SELECT " + column + " FROM sys.deltas WHERE label = " + Sql.literal(label));
   }
 
   String label() {

@@ -67,6 +67,10 @@ enum RowTies {
   }
 
   private boolean separates(Line earlier, Line later) {
+    // A doubtful key is checked against all that came before it.
+    if ((earlier.doubtfulKey() == null) != (later.doubtfulKey() == null)) {
+      return true;
+    }
     return switch (this) {
       case NONE -> false;
       case BY_DELETES, BY_UPDATES ->

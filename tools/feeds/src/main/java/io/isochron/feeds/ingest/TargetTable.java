@@ -23,7 +23,7 @@ record TargetTable(
   static TargetTable describe(WireConnection connection, String sqlName) throws SQLException {
     return new TargetTable(
         sqlName,
-        connection.run("SELECT table_origin(" + Sql.literal(sqlName) + ")").getFirst(),
+        originOf(connection, sqlName),
         connection.describe("SELECT * FROM " + sqlName),
         connection.run(
             """
@@ -40,6 +40,15 @@ record TargetTable(
             """
                 .formatted(Sql.literal(sqlName))),
         RowTies.of(connection, sqlName));
+  }
+
+  static String originOf(WireConnection connection, String sqlName) throws SQLException {
+    return connection.run("SELECT table_origin(" + Sql.literal(sqlName) + ")").getFirst();
+  }
+
+  /** The end of a query for some keys, as {@link LineBuilder#keyValues} gives them. */
+  String rowsOf(List<String> keys) {
+    return " FROM %s WHERE (%s) IN (%s)".formatted(sqlName, Sql.identifiers(key), String.join(", ", keys));
   }
 
   /** Whether its name still means this table, with these columns and keys. */

@@ -1,169 +1,196 @@
 package io.isochron.feeds.ingest;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isochron.core.bytes.Bytes;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import io.isochron.feeds.KafkaTopic;
+import io.isochron.feeds.ingest.TopicAdmin.Layout;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.jspecify.annotations.Nullable;
 
-/** Reads all partitions of a topic from given offsets. It joins no group, and commits nothing. */
+/**
+ * Reads all partitions of a topic from given offsets. It joins no group, and commits nothing. The
+ * partitions are merged by their records' timestamps, since keys move when partitions are added.
+ */
 final class TopicReader implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
-
   /** The header of a record before which Kafka has none at the offset, as after compaction. */
   static final String AFTER_GAP = "isochron.after.gap";
 
-  /** A topic that is deleted and made again has another id, and its offsets mean other records. */
-  record Layout(String id, int partitions) {}
+  /** Each partition may have a fetch waiting for its turn. */
+  private static final int FETCHED_BYTES = 64 << 20;
 
-  private final KafkaTopic topic;
-  private final List<Ingest.Skip> skips;
-  private final Admin admin;
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private static final class Partition {
+    final TopicPartition name;
+    final Queue<ConsumerRecord<byte[], byte[]>> fetched = new ArrayDeque<>();
 
-  /** For each partition, the offset after the last that has been given out. */
-  private long[] given = {};
+    /** The offset after the last that has been given out. */
+    long given;
 
-  private @Nullable Layout sought;
+    /** As in {@link #epochs}. */
+    long epochs;
 
-  TopicReader(KafkaTopic topic, List<Ingest.Skip> skips) {
-    this.topic = topic;
-    this.skips = skips;
-    int patience = (int) PATIENCE.toMillis();
-    consumer =
-        new KafkaConsumer<>(
-            topic.configuration(
-                Map.of(
-                    "max.partition.fetch.bytes",
-                    8 << 20,
-                    "receive.buffer.bytes",
-                    -1,
-                    "default.api.timeout.ms",
-                    patience),
-                Map.of(
-                    "enable.auto.commit",
-                    false,
-                    "isolation.level",
-                    "read_committed",
-                    "auto.offset.reset",
-                    "none",
-                    "allow.auto.create.topics",
-                    false,
-                    "max.poll.records",
-                    5000)),
-            new ByteArrayDeserializer(),
-            new ByteArrayDeserializer());
-    admin = Admin.create(topic.configuration(Map.of("default.api.timeout.ms", patience), Map.of()));
-  }
-
-  /** Nothing if there is no such topic. */
-  Optional<Layout> layout() {
-    try {
-      TopicDescription description =
-          requireNonNull(
-              admin
-                  .describeTopics(List.of(topic.name()))
-                  .allTopicNames()
-                  .toCompletionStage()
-                  .toCompletableFuture()
-                  .join()
-                  .get(topic.name()));
-      return Optional.of(
-          new Layout(description.topicId().toString(), description.partitions().size()));
-    } catch (CompletionException e) {
-      if (KafkaTopic.isCausedBy(e, UnknownTopicOrPartitionException.class)) {
-        return Optional.empty();
-      }
-      throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e);
+    Partition(TopicPartition name) {
+      this.name = name;
     }
   }
 
-  List<Long> earliest(Layout layout) {
-    return inOrder(layout, consumer.beginningOffsets(partitions(layout)));
+  private static final Comparator<Partition> OLDEST_FIRST =
+      Comparator.<Partition>comparingLong(it -> it.fetched.element().timestamp())
+          .thenComparingInt(it -> it.name.partition());
+
+  private final TopicAdmin admin;
+  private final Layout layout;
+  private final List<Partition> partitions;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+
+  TopicReader(TopicAdmin admin, Layout layout) {
+    this.admin = admin;
+    this.layout = layout;
+    partitions =
+        IntStream.range(0, layout.partitions())
+            .mapToObj(it -> new Partition(new TopicPartition(admin.topic().name(), it)))
+            .toList();
+    Map<String, Object> defaults =
+        Map.of(
+            "max.partition.fetch.bytes", Math.min(8 << 20, FETCHED_BYTES / layout.partitions()),
+            "fetch.max.wait.ms", 50,
+            "receive.buffer.bytes", -1,
+            "default.api.timeout.ms", TopicAdmin.PATIENCE_MILLIS);
+    Map<String, Object> fixed =
+        Map.of(
+            "enable.auto.commit", false,
+            "isolation.level", "read_committed",
+            "auto.offset.reset", "none",
+            "allow.auto.create.topics", false,
+            "max.poll.records", 5000);
+    consumer =
+        new KafkaConsumer<>(
+            admin.topic().configuration(defaults, fixed), new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
-  List<Long> latest(Layout layout) {
-    return inOrder(layout, consumer.endOffsets(partitions(layout)));
+  List<Long> earliest() {
+    return inOrder(consumer.beginningOffsets(names(_ -> true)));
   }
 
-  private List<Long> inOrder(Layout layout, Map<TopicPartition, Long> offsets) {
-    return partitions(layout).stream().map(offsets::get).toList();
+  List<Long> latest() {
+    return inOrder(consumer.endOffsets(names(_ -> true)));
   }
 
-  private List<TopicPartition> partitions(Layout layout) {
-    return IntStream.range(0, layout.partitions).mapToObj(this::partition).toList();
+  private List<Long> inOrder(Map<TopicPartition, Long> offsets) {
+    return names(_ -> true).stream().map(offsets::get).toList();
   }
 
-  private TopicPartition partition(int number) {
-    return new TopicPartition(topic.name(), number);
+  private List<TopicPartition> names(Predicate<Partition> wanted) {
+    return partitions.stream().filter(wanted).map(it -> it.name).toList();
   }
 
-  void seek(Layout layout, List<Long> offsets) {
-    given = offsets.stream().mapToLong(Long::longValue).toArray();
-    sought = layout;
-    consumer.assign(partitions(layout));
-    List<Long> earliest = earliest(layout);
-    for (int number = 0; number < given.length; number++) {
-      long from = given[number];
+  /**
+   * For each partition, one more than the epoch of the last leader that was read from, or 0 if that
+   * is unknown. By it Kafka tells whether a later leader has cut the log, and used offsets again.
+   */
+  List<Long> epochs() {
+    return partitions.stream().map(it -> it.epochs).toList();
+  }
+
+  void seek(List<Long> offsets, List<Long> epochs, List<Ingest.Skip> skips) {
+    consumer.assign(names(_ -> true));
+    List<Long> earliest = earliest();
+    for (Partition partition : partitions) {
+      int number = partition.name.partition();
+      partition.fetched.clear();
+      partition.given = offsets.get(number);
+      long from = partition.given;
       for (Ingest.Skip skip : skips) {
-        from =
-            skip.covers(number, from)
-                ? Math.clamp(earliest.get(number), from, skip.last() + 1)
-                : from;
+        from = skip.covers(number, from) ? Math.clamp(earliest.get(number), from, skip.last() + 1) : from;
       }
-      consumer.seek(partition(number), from);
+      // Kafka forgets the epochs of what it has deleted.
+      partition.epochs = from > earliest.get(number) ? epochs.get(number) : 0;
+      Optional<Integer> epoch = Optional.of((int) partition.epochs - 1).filter(it -> it >= 0);
+      consumer.seek(partition.name, new OffsetAndMetadata(from, epoch, ""));
     }
   }
 
   List<ConsumerRecord<byte[], byte[]>> poll(Duration wait) {
-    try {
-      List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-      for (ConsumerRecord<byte[], byte[]> record : consumer.poll(wait)) {
-        if (record.offset() > given[record.partition()]) {
-          record.headers().add(AFTER_GAP, Bytes.EMPTY);
-        }
-        records.add(record);
-        given[record.partition()] = record.offset() + 1;
-      }
+    fetch(wait);
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    if (partitions.stream().anyMatch(this::awaitsFetch)) {
       return records;
-    } catch (OffsetOutOfRangeException e) {
-      if (layout().equals(Optional.ofNullable(sought))) {
-        throw gone(e);
+    }
+    Queue<Partition> turns = new PriorityQueue<>(OLDEST_FIRST);
+    partitions.stream().filter(it -> !it.fetched.isEmpty()).forEach(turns::add);
+    while (!turns.isEmpty()) {
+      Partition next = turns.remove();
+      ConsumerRecord<byte[], byte[]> record = next.fetched.remove();
+      if (record.offset() > next.given) {
+        record.headers().add(AFTER_GAP, Bytes.EMPTY);
       }
-      throw new UnknownTopicOrPartitionException("the topic has changed", e);
+      records.add(record);
+      next.given = record.offset() + 1;
+      if (awaitsFetch(next)) {
+        break;
+      } else if (!next.fetched.isEmpty()) {
+        turns.add(next);
+      }
+    }
+    return records;
+  }
+
+  /** Whether its next record, which may be the oldest of all, is still in Kafka. */
+  private boolean awaitsFetch(Partition partition) {
+    return partition.fetched.isEmpty() && consumer.currentLag(partition.name).orElse(1) > 0;
+  }
+
+  private void fetch(Duration wait) {
+    consumer.pause(names(it -> !it.fetched.isEmpty()));
+    consumer.resume(names(it -> it.fetched.isEmpty()));
+    try {
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(wait);
+      records.forEach(it -> partitions.get(it.partition()).fetched.add(it));
+      records
+          .nextOffsets()
+          .forEach((name, next) -> next.leaderEpoch().ifPresent(it -> partitions.get(name.partition()).epochs = it + 1L));
+    } catch (OffsetOutOfRangeException e) {
+      throw gone(e);
     }
   }
 
-  private IsochronException gone(OffsetOutOfRangeException failure) {
+  private long position(Partition partition) {
+    try {
+      return partition.fetched.isEmpty() ? consumer.position(partition.name) : partition.fetched.element().offset();
+    } catch (OffsetOutOfRangeException e) {
+      throw gone(e);
+    }
+  }
+
+  private RuntimeException gone(OffsetOutOfRangeException failure) {
+    if (!admin.layout().equals(Optional.of(layout))) {
+      return new UnknownTopicOrPartitionException("the topic has changed", failure);
+    }
     var wanted = failure.offsetOutOfRangePartitions().entrySet().iterator().next();
     int number = wanted.getKey().partition();
-    long first =
-        requireNonNull(consumer.beginningOffsets(List.of(wanted.getKey())).get(wanted.getKey()));
+    long first = earliest().get(number);
     return SqlState.HISTORY_GONE.error(
-        "topic %s, partition %d, offset %d: ".formatted(topic.name(), number, wanted.getValue())
+        "topic %s, partition %d, offset %d: ".formatted(admin.topic().name(), number, wanted.getValue())
             + (first > wanted.getValue()
                 ? "Kafka has deleted it before it was applied; to go on without what is gone, run again with --skip %d:%d-%d"
                     .formatted(number, wanted.getValue(), first - 1)
-                : "the partition ends before it, so Kafka has lost records that were applied; ingest from a new topic"),
+                : "the partition was cut before it, so Kafka has lost records that were applied; ingest from a new topic"),
         failure);
   }
 
@@ -173,11 +200,11 @@ final class TopicReader implements AutoCloseable {
    */
   List<Line> passed() {
     List<Line> lines = new ArrayList<>();
-    for (int number = 0; number < given.length; number++) {
-      long position = consumer.position(partition(number));
-      if (position > given[number]) {
-        lines.add(Line.passing(number, position - 1));
-        given[number] = position;
+    for (Partition partition : partitions) {
+      long position = position(partition);
+      if (partition.fetched.isEmpty() && position > partition.given) {
+        lines.add(Line.passing(partition.name.partition(), position - 1));
+        partition.given = position;
       }
     }
     return lines;
@@ -185,12 +212,11 @@ final class TopicReader implements AutoCloseable {
 
   boolean hasReached(List<Long> offsets) {
     return IntStream.range(0, offsets.size())
-        .allMatch(number -> consumer.position(partition(number)) >= offsets.get(number));
+        .allMatch(number -> position(partitions.get(number)) >= offsets.get(number));
   }
 
   @Override
   public void close() {
-    admin.close(Duration.ZERO);
     consumer.close(CloseOptions.timeout(Duration.ZERO));
   }
 }

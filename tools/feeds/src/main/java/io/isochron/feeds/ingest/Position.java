@@ -1,0 +1,68 @@
+package io.isochron.feeds.ingest;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.client.wire.WireConnection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+
+/** All that a table's deltas say of a topic. {@link DeltaWriter} keeps it current. */
+final class Position {
+  /**
+   * A number for each partition, with series of labels of its own. The others are stored ahead of
+   * the offsets, in deltas with no rows: they seldom change, and do no harm if they are early.
+   */
+  enum Fact {
+    OFFSETS(""),
+    /** As in {@link TopicReader#epochs}. */
+    EPOCHS("/epochs"),
+    /** As in {@link Compaction#doubtedBefore}. */
+    DOUBTS("/doubts");
+
+    private final String mark;
+
+    Fact(String mark) {
+      this.mark = mark;
+    }
+  }
+
+  private final Map<Fact, List<Offsets>> facts = new EnumMap<>(Fact.class);
+
+  /** {@code earliest} is where the partitions begin if nothing has been applied. */
+  Position(WireConnection connection, String topic, TargetTable table, List<Long> earliest)
+      throws SQLException {
+    for (Fact fact : Fact.values()) {
+      List<Offsets> all = new ArrayList<>();
+      for (List<Long> some : earliest.stream().gather(Gatherers.windowFixed(Offsets.PARTITIONS)).toList()) {
+        all.add(
+            Offsets.read(
+                connection,
+                topic + fact.mark + " into " + table.origin(),
+                all.size() * Offsets.PARTITIONS,
+                fact == Fact.OFFSETS ? some : Collections.nCopies(some.size(), 0L)));
+      }
+      facts.put(fact, all);
+    }
+  }
+
+  List<Offsets> series(Fact fact) {
+    return requireNonNull(facts.get(fact));
+  }
+
+  List<Long> of(Fact fact) {
+    return series(fact).stream().flatMap(it -> it.next().stream()).toList();
+  }
+
+  boolean hasApplied(Line line) {
+    return line.offset() < of(Fact.OFFSETS).get(line.partition());
+  }
+
+  long deltaThatApplied(WireConnection connection, Line line) throws SQLException {
+    return series(Fact.OFFSETS).get(line.partition() / Offsets.PARTITIONS).deltaThatApplied(connection, line);
+  }
+}
