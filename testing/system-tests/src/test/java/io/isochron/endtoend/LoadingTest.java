@@ -20,7 +20,10 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.ArrayList;
+import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -535,16 +538,61 @@ class LoadingTest extends OnCluster {
   }
 
   @Test
+  void aRandomLoadIsTheSameInOnePartAsInManyAndItsExportLoadsBackEqual(@TempDir Path folder) throws Exception {
+    long firstSeed = Long.getLong("seed", 1);
+    int saved = 0;
+    for (long seed = firstSeed; seed < firstSeed + Integer.getInteger("rounds", 4); seed++) {
+      Random random = new Random(new SplittableRandom(seed).nextLong());
+      RandomLoad table = new RandomLoad(random, (int) (seed % 4));
+      first.run(table.create("in_one"), table.create("in_many"));
+      for (int round = 0; round < 3; round++) {
+        List<String> lines = table.lines(round);
+        List<Path> parts = new ArrayList<>();
+        for (int from = 1, to; from < lines.size(); from = to) {
+          to = Math.min(lines.size(), from + 1 + random.nextInt(12));
+          List<String> part = new ArrayList<>(lines.subList(from, to));
+          part.addFirst(lines.getFirst());
+          parts.add(Files.write(folder.resolve(from + ".csv"), part));
+        }
+        Load.Packing packing = random.nextBoolean() ? Load.Packing.ALWAYS : Load.Packing.NEVER;
+        String outcome = outcomeOf(asWritten("in_one", List.of(Files.write(folder.resolve("all.csv"), lines)), 1));
+        assertThat(outcomeOf(asWritten("in_many", parts, 4).withPacking(packing))).as("-Dseed=%d", seed).isEqualTo(outcome).isIn("saved", "breaks a constraint");
+        assertThat(first.copyOut(table.contents("in_many"))).as("-Dseed=%d", seed).isEqualTo(first.copyOut(table.contents("in_one")));
+        saved += outcome.equals("saved") ? 1 : 0;
+      }
+      for (String name : List.of("back.csv", "back.parquet")) {
+        Path file = folder.resolve(name);
+        new Export("in_many", "latest", Export.Format.ofName(file), 2, false).to(file, cluster.connection());
+        first.run(table.create("loaded_back"));
+        assertThat(outcomeOf(asWritten("loaded_back", List.of(file), 2))).as("-Dseed=%d", seed).isEqualTo("saved");
+        assertThat(checksums("loaded_back")).as("-Dseed=%d, %s", seed, name).isEqualTo(checksums("in_many"));
+        first.run("DROP TABLE loaded_back");
+      }
+      first.run("DROP TABLE in_one, in_many");
+    }
+    assertThat(saved).isPositive();
+  }
+
+  private static Load asWritten(String table, List<Path> files, int streams) {
+    Dialect dialect = new Dialect(true, List.of(), 0, UTF_8, null, null, null, null, null, null, ZoneOffset.UTC, true);
+    return new Load(table, files, dialect, null, Duration.ofMinutes(1), streams, false, 0);
+  }
+
+  private String outcomeOf(Load load) {
+    try {
+      Loader.load(cluster.connection(), load, _ -> {});
+      return "saved";
+    } catch (SQLException e) {
+      return String.valueOf(e.getSQLState()).startsWith("23") ? "breaks a constraint" : e.toString();
+    }
+  }
+
+  @Test
   void rowsOfNullsSurviveAnExportAndALoad(@TempDir Path folder) throws Exception {
     first.run("CREATE TABLE voids (n INT)", "INSERT INTO voids VALUES (NULL), (NULL)");
     Path file = folder.resolve("a.csv");
     new Export("voids", "latest", Export.Format.CSV, 1, false).to(file, cluster.connection());
-    Dialect asWritten =
-        new Dialect(
-            true, List.of(), 0, UTF_8, null, null, null, null, null, null, ZoneOffset.UTC, true);
-    load(
-        cluster.connection(),
-        new Load("voids", List.of(file), asWritten, null, Duration.ZERO, 0, false, 0));
+    load(cluster.connection(), asWritten("voids", List.of(file), 0));
     assertThat(first.rows("SELECT count(*), count(n) FROM voids")).containsExactly("4,0");
   }
 }

@@ -40,12 +40,12 @@ final class CsvFile {
       options.put("quoted_empty", "false");
     }
     Field first = requireNonNull(layout.fields().getFirst());
-    if (!dialect.asWritten() && !TableColumns.isText(first)) {
+    if (!layout.hasNullRows() && !TableColumns.isText(first)) {
       // Its lines are not watched, and the label of a total may follow an empty cell.
       options.put("force_not_null", first.name());
     }
     Piece.Form form = new Piece.Form(TableColumns.names(layout.fields()), options);
-    return PlainPiece.cut(source, layout, !dialect.asWritten(), form, wanted);
+    return PlainPiece.cut(source, layout, !layout.hasNullRows(), form, wanted);
   }
 
   /** Whether a strict COPY reads each row as {@link CsvRows} would, or else refuses it. */

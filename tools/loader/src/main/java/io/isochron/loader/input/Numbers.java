@@ -241,9 +241,12 @@ final class Numbers {
   }
 
   private static IsochronException ambiguous(String value) {
-    return SqlState.INVALID_TEXT.error(
-        "\"%s\" may have a fraction or be in thousands; name the decimal mark with --decimal point or --decimal comma"
-            .formatted(value));
+    return SqlState.INVALID_TEXT.error(doubtOf(value));
+  }
+
+  static String doubtOf(String value) {
+    return "\"%s\" may have a fraction or be in thousands; name the decimal mark with --decimal point or --decimal comma"
+        .formatted(value);
   }
 
   private void requireOneCurrency(@Nullable String sign, String value, Field column) {

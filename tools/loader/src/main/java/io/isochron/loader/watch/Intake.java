@@ -54,14 +54,16 @@ final class Intake {
   private final Load options;
   private final Saver saver;
   private final Runnable pause;
+  private final UnseenWriters unseen;
 
   /** {@code pause} lets {@link #QUIET} pass. */
-  Intake(Path folder, Load options, Saver saver, Runnable pause) {
+  Intake(Path folder, Load options, Saver saver, Runnable pause, UnseenWriters unseen) {
     inbox = new Inbox(folder);
     stateFile = folder.resolve(".isochron-watch");
     this.options = options;
     this.saver = saver;
     this.pause = pause;
+    this.unseen = unseen;
   }
 
   /** Throws if the folder belongs to another table or label. */
@@ -73,6 +75,7 @@ final class Intake {
   }
 
   Outcome step() throws IOException {
+    unseen.takeNotices();
     Optional<Delivery> unfinished = inbox.unfinished();
     if (unfinished.isPresent()) {
       return load(unfinished.get(), true);
@@ -94,9 +97,16 @@ final class Intake {
     }
     List<String> stamp = next.stamp();
     pause.run();
-    if (next.isEmptyFolder()
-        || Files.exists(next.path()) && OpenFiles.hasWriter(next.path())
-        || !next.stamp().equals(stamp)) {
+    if (!next.stamp().equals(stamp)) {
+      unseen.sawChange(next);
+      return stillWritten(next);
+    }
+    if (unseen.mayStillWrite(next)) {
+      return new Delayed(
+          next.name(),
+          "another user or machine has written it in place, and may not have finished; once it is whole, rename it to a name that begins with a dot, and back");
+    }
+    if (next.isEmptyFolder() || Files.exists(next.path()) && OpenFiles.hasWriter(next.path())) {
       return stillWritten(next);
     }
     return inbox.first().equals(Optional.of(next)) ? load(inbox.begin(next), true) : new Idle();
@@ -191,7 +201,7 @@ final class Intake {
   /** Bad data, a broken constraint or limit, a type that does not fit, or an unreadable file. */
   private static boolean isOfContent(SQLException failure) {
     String state = String.valueOf(failure.getSQLState());
-    return state.matches("(?:22|23|0A|54)...")
+    return state.matches("(?:22|23|0A|54)...") && !ServerError.is(failure, SqlState.SEQUENCE_EXHAUSTED)
         || ServerError.is(failure, SqlState.TYPE_MISMATCH)
         || ServerError.is(failure, SqlState.IO_ERROR) && !(failure instanceof ServerError);
   }

@@ -7,12 +7,27 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /**
  * What Linux shows of the files that processes have open: of all to root, else of the user's own.
  */
 final class OpenFiles {
+  private static final Pattern SHARED =
+      Pattern.compile("nfs.*|cifs|smb.*|9p|virtiofs|ceph|lustre|gpfs|fuse\\..*");
+
   private OpenFiles() {}
+
+  /** Not if it is another user's, or on a file system that other machines write. */
+  static boolean showsWritersOf(Path path) {
+    try {
+      Object user = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
+      return (user.equals(0) || user.equals(Files.getAttribute(path, "unix:uid")))
+          && !SHARED.matcher(Files.getFileStore(path).type()).matches();
+    } catch (IOException e) {
+      return false;
+    }
+  }
 
   /** Whether a file, or one in a folder, is open for writing. */
   static boolean hasWriter(Path path) throws IOException {

@@ -40,6 +40,7 @@ public final class Watcher {
   private final Load options;
   private final Consumer<String> results;
   private final Consumer<String> notes;
+  private final UnseenWriters unseen = new UnseenWriters(OpenFiles::showsWritersOf);
   private final Intake intake;
 
   /** Since the last delivery, so that trouble which lasts is told once. */
@@ -63,7 +64,7 @@ public final class Watcher {
     this.options = options;
     this.results = results;
     this.notes = notes;
-    intake = new Intake(folder, options, this::save, () -> sleep(Intake.QUIET));
+    intake = new Intake(folder, options, this::save, () -> sleep(Intake.QUIET), unseen);
   }
 
   /**
@@ -78,7 +79,8 @@ public final class Watcher {
       try (WatchLock lock =
           WatchLock.take(
               folder.resolve(".isochron-watch.lock"),
-              () -> notes.accept("another loader watches " + folder + "; this one stands by"))) {
+              () -> notes.accept("another loader watches " + folder + "; this one stands by"));
+ var _ = unseen.listenTo(folder)) {
         if (first) {
           var _ = intake.state();
         }
@@ -87,7 +89,7 @@ public final class Watcher {
           step();
         }
       } catch (IOException e) {
-        IsochronException failure = TextFiles.failure("lock", folder, e);
+        IsochronException failure = TextFiles.failure("watch", folder, e);
         if (first) {
           throw failure;
         }

@@ -58,6 +58,14 @@ class BothPathsTest {
   }
 
   @Test
+  void soAreTheyAsWrittenIfTheFileLacksAColumn() throws Exception {
+    asWritten = true;
+    for (DataType first : List.of(DataType.TEXT, DataType.INTEGER)) {
+      assertThat(load("a,b\n" + "1,1\n".repeat(9) + ",\n1,1\n", first, DataType.INTEGER, DataType.INTEGER)).isEqualTo("1\t1\n".repeat(10));
+    }
+  }
+
+  @Test
   void anExportsRowsOfNullsLoadBack() throws Exception {
     asWritten = true;
     assertThat(load("a\n\n1\n\n\n", DataType.INTEGER)).isEqualTo("\\N\n1\n\\N\n\\N\n");

@@ -3,6 +3,7 @@ package io.isochron.loader.watch;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.isochron.config.TextFiles;
 import io.isochron.loader.input.Dialect;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Against a ledger that commits each label once, as a cluster does. */
 class IntakeTest {
@@ -43,6 +45,8 @@ class IntakeTest {
   private Path folder;
   private Load options = Load.of("t", List.of());
   private final Map<String, String> ledger = new LinkedHashMap<>();
+  private boolean seesWriters = true;
+  private final UnseenWriters unseen = new UnseenWriters(_ -> seesWriters);
   private Event whileLoading = () -> {};
   private Event afterCommit = () -> {};
 
@@ -74,7 +78,7 @@ class IntakeTest {
 
   /** Each step is a new process's first. */
   private Intake.Outcome step() throws IOException {
-    return new Intake(folder, options, this::save, () -> {}).step();
+    return new Intake(folder, options, this::save, () -> {}, unseen).step();
   }
 
   private Intake.Outcome drain() throws IOException {
@@ -201,7 +205,7 @@ class IntakeTest {
   @Test
   void onlyAFileThatWasNeverRenamedIsWaitedFor() throws IOException {
     List<String> pauses = new ArrayList<>();
-    Intake intake = new Intake(folder, options, this::save, () -> pauses.add("pause"));
+    Intake intake = new Intake(folder, options, this::save, () -> pauses.add("pause"), unseen);
     deliver("1", "a");
     Files.setLastModifiedTime(folder.resolve("1"), FileTime.fromMillis(0));
     intake.step();
@@ -227,8 +231,46 @@ class IntakeTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void whatAnotherUserWritesInPlaceWaitsUntilItIsRenamed() throws Exception {
+    seesWriters = false;
+    try (var _ = unseen.listenTo(folder)) {
+      deliver("1", "a");
+      Path file = Files.writeString(folder.resolve("2"), "half");
+      while (!unseen.mayStillWrite(new Delivery(file))) {
+        Thread.sleep(1);
+      }
+      assertThat(drain()).isInstanceOf(Intake.Delayed.class);
+      Files.writeString(file, " and half", APPEND);
+      assertThat(drain()).isInstanceOf(Intake.Delayed.class);
+      while (new Delivery(file).mayBeWrittenInPlace()) {
+        Files.move(Files.move(file, folder.resolve(".2")), file);
+      }
+      drain();
+    }
+    assertThat(ledger.values()).containsExactly("a", "half and half");
+  }
+
+  @Test
+  void whatAnotherMachineWasSeenToWriteInPlaceIsNotSavedWhileItPauses() throws IOException {
+    seesWriters = false;
+    Path file = Files.writeString(folder.resolve("1"), "a");
+    Runnable writeMore = () -> assertDoesNotThrow(() -> Files.writeString(file, "b", APPEND));
+    new Intake(folder, options, this::save, writeMore, unseen).step();
+    assertThat(step()).isInstanceOf(Intake.Delayed.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "it has the times of a file that was renamed as soon as it was written", withExceptions = AssertionError.class)
+  void halfOfAFileThatWasNeverSeenToGrowIsNotSaved() throws IOException {
+    seesWriters = false;
+    Files.writeString(folder.resolve("1"), "half");
+    assertThat(step()).isInstanceOf(Intake.Delayed.class);
+  }
+
+  @Test
   void aFileThatGrowsAfterItWasSavedStopsTheOthers() throws IOException {
-    Intake intake = new Intake(folder, options, this::save, () -> {});
+    Intake intake = new Intake(folder, options, this::save, () -> {}, unseen);
     Files.writeString(folder.resolve("1"), "a");
     intake.step();
     Files.writeString(folder.resolve("_loaded/1"), "b", APPEND);
@@ -257,7 +299,7 @@ class IntakeTest {
   @Test
   void theClustersTroubleSetsNothingAside() throws IOException {
     deliver("1", "a");
-    for (String state : List.of("08006", "42P01", "42501", "53100", "55P03", "28P01")) {
+    for (String state : List.of("08006", "42P01", "42501", "53100", "55P03", "28P01", "2200H")) {
       whileLoading =
           () -> {
             throw new SQLException("trouble", state);
@@ -281,10 +323,10 @@ class IntakeTest {
   void aFolderKeepsToItsTableAndHasLabelsOfItsOwn() throws IOException {
     deliver("1", "a");
     drain();
-    assertThatThrownBy(new Intake(folder, Load.of("u", List.of()), this::save, () -> {})::state)
+    assertThatThrownBy(new Intake(folder, Load.of("u", List.of()), this::save, () -> {}, unseen)::state)
         .hasMessageContaining("table \"t\"");
     Files.writeString(folder.resolve(".isochron-watch"), "x", APPEND);
-    assertThatThrownBy(new Intake(folder, options, this::save, () -> {})::state)
+    assertThatThrownBy(new Intake(folder, options, this::save, () -> {}, unseen)::state)
         .hasMessageContaining("damaged");
 
     folder = Files.createDirectory(root.resolve("second"));
