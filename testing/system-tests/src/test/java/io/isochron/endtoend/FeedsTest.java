@@ -34,14 +34,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
@@ -202,16 +202,21 @@ class FeedsTest extends OnCluster {
 
   @Test
   void aNameMeansOneTableBeforeADeltasColumnsAndOneAfterThem() throws Exception {
-    first.run("CREATE TABLE east (id INT PRIMARY KEY); CREATE TABLE west (id INT PRIMARY KEY)", "INSERT INTO east VALUES (1); INSERT INTO west VALUES (2)");
+    first.run(
+        "CREATE TABLE east (id INT PRIMARY KEY); CREATE TABLE west (id INT PRIMARY KEY)",
+        "INSERT INTO east VALUES (1); INSERT INTO west VALUES (2)");
     long swap =
         first.commit(
             """
             ALTER TABLE east ALTER id TYPE TEXT; ALTER TABLE west ALTER id TYPE TEXT;
             ALTER TABLE east RENAME TO aside; ALTER TABLE west RENAME TO east; ALTER TABLE aside RENAME TO west
             """);
-    assertThat(run("follow east west --name swapped --until-delta " + swap).succeeded().lines()
-            .filter(it -> it.startsWith("{\"delta\":" + swap + ","))
-            .map(it -> it.replaceAll(".*\"op\":\"(\\w+).*", "$1")))
+    assertThat(
+            run("follow east west --name swapped --until-delta " + swap)
+                .succeeded()
+                .lines()
+                .filter(it -> it.startsWith("{\"delta\":" + swap + ","))
+                .map(it -> it.replaceAll(".*\"op\":\"(\\w+).*", "$1")))
         .containsExactly("delete", "delete", "columns", "columns", "insert", "insert", "end");
   }
 
@@ -371,7 +376,9 @@ class FeedsTest extends OnCluster {
     assertThat(first.rows("TABLE compacted")).isEmpty();
   }
 
-  /** Timestamps are random, so either half of a change of key may be fetched long before the other. */
+  /**
+   * Timestamps are random, so either half of a change of key may be fetched long before the other.
+   */
   @Test
   void largeValuesFollowRandomChangesOfKeyHoweverTheRecordsAreCut() throws Exception {
     first.run("CREATE TABLE shuffled (id INT PRIMARY KEY, body TEXT) WITH (shards = 1)");
@@ -405,12 +412,15 @@ class FeedsTest extends OnCluster {
     }
     for (int third = 0; third < 3; third++) {
       produce(records.subList(records.size() * third / 3, records.size() * (third + 1) / 3));
-      run("ingest shuffled --from kafka:/shuffled --format debezium --once --max-records " + (1 + 6 * third * third))
+      run("ingest shuffled --from kafka:/shuffled --format debezium --once --max-records "
+              + (1 + 6 * third * third))
           .succeeded();
     }
     assertThat(first.rows("SELECT id || '=' || body FROM shuffled"))
-        .containsExactlyInAnyOrderElementsOf(source.entrySet().stream().map(Object::toString).toList());
-    assertThat(first.rows("SELECT id FROM shuffled FOR SYSTEM_TIME ALL WHERE body IS NULL")).isEmpty();
+        .containsExactlyInAnyOrderElementsOf(
+            source.entrySet().stream().map(Object::toString).toList());
+    assertThat(first.rows("SELECT id FROM shuffled FOR SYSTEM_TIME ALL WHERE body IS NULL"))
+        .isEmpty();
   }
 
   /** An aborted record leaves the same gap as one that was compacted away. */
@@ -423,7 +433,8 @@ class FeedsTest extends OnCluster {
     }
     BiFunction<Integer, String, ProducerRecord<String, String>> update =
         (id, body) ->
-            new ProducerRecord<>("stale", "{\"id\":" + id + "}", EVENT.formatted("u", "after", id, body, 0));
+            new ProducerRecord<>(
+                "stale", "{\"id\":" + id + "}", EVENT.formatted("u", "after", id, body, 0));
     produce(List.of(update.apply(1, "\"old\""), update.apply(1, UNLOGGED)));
     try (var producer = producer(Map.of("transactional.id", "stale"))) {
       producer.initTransactions();
@@ -435,14 +446,17 @@ class FeedsTest extends OnCluster {
       producer.commitTransaction();
     }
     awaitSettled("stale", 6);
-    produce(List.of(update.apply(2, "\"other\""), update.apply(2, UNLOGGED), update.apply(1, UNLOGGED)));
+    produce(
+        List.of(
+            update.apply(2, "\"other\""), update.apply(2, UNLOGGED), update.apply(1, UNLOGGED)));
     String ingest = "ingest stale --from kafka:/stale --format debezium --once";
     for (int runs = 0; runs < 2; runs++) {
       assertThat(run(ingest).failed()).contains("offset 8", "compacted", "REPLICA IDENTITY FULL");
     }
     produce(List.of(update.apply(3, UNLOGGED)));
     run(ingest + " --skip 0:8").succeeded();
-    assertThat(first.rows("SELECT body FROM stale ORDER BY id")).containsExactly("old", "other", "third");
+    assertThat(first.rows("SELECT body FROM stale ORDER BY id"))
+        .containsExactly("old", "other", "third");
   }
 
   /** Until a topic's first partition has so many offsets, none of them in an open transaction. */
@@ -450,7 +464,12 @@ class FeedsTest extends OnCluster {
     TopicPartition partition = new TopicPartition(topic, 0);
     ListOffsetsOptions committed = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
     try (Admin admin = admin()) {
-      while (admin.listOffsets(Map.of(partition, OffsetSpec.latest()), committed).partitionResult(partition).get().offset() < offsets) {
+      while (admin
+              .listOffsets(Map.of(partition, OffsetSpec.latest()), committed)
+              .partitionResult(partition)
+              .get()
+              .offset()
+          < offsets) {
         Thread.sleep(20);
       }
     }
@@ -461,18 +480,35 @@ class FeedsTest extends OnCluster {
     first.run("CREATE TABLE indexed (id INT PRIMARY KEY, body TEXT)");
     String zero = EVENT.formatted("c", "after", 0, "\"none\"", 0);
     String zeroGoes = EVENT.formatted("d", "before", 0, "\"none\"", 0);
-    produce("indexed", 0, List.of(zero, zeroGoes, zeroGoes, zero, EVENT.formatted("d", "before", 0, "\"\"", 0), zero,
-        EVENT.formatted("c", "after", 1, "\"OSL\"", 0), EVENT.formatted("d", "before", 0, "\"OSL\"", 0)));
-    assertThat(run("ingest indexed --from kafka:/indexed --format debezium --once").failed()).contains("offset 7", "USING INDEX");
+    produce(
+        "indexed",
+        0,
+        List.of(
+            zero,
+            zeroGoes,
+            zeroGoes,
+            zero,
+            EVENT.formatted("d", "before", 0, "\"\"", 0),
+            zero,
+            EVENT.formatted("c", "after", 1, "\"OSL\"", 0),
+            EVENT.formatted("d", "before", 0, "\"OSL\"", 0)));
+    assertThat(run("ingest indexed --from kafka:/indexed --format debezium --once").failed())
+        .contains("offset 7", "USING INDEX");
     assertThat(first.rows("SELECT id FROM indexed ORDER BY id")).containsExactly("0", "1");
   }
 
   @Test
   void aTopicWhoseSnapshotHasExpiredStopsTheFirstIngest() throws Exception {
     first.run("CREATE TABLE expired (id INT PRIMARY KEY, body TEXT)");
-    produce("expired", 0, Stream.of(1, 2, 3).map(id -> EVENT.formatted("r", "after", id, "null", 0)).toList());
+    produce(
+        "expired",
+        0,
+        Stream.of(1, 2, 3).map(id -> EVENT.formatted("r", "after", id, "null", 0)).toList());
     try (Admin admin = admin()) {
-      admin.deleteRecords(Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(2))).all().get();
+      admin
+          .deleteRecords(Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(2)))
+          .all()
+          .get();
     }
     String ingest = "ingest expired --from kafka:/expired --format debezium --once";
     assertThat(run(ingest).failed()).contains("--skip 0:0-1");
@@ -494,7 +530,8 @@ class FeedsTest extends OnCluster {
     run(ingest.formatted("uncut")).succeeded();
     kafka.restoreBackup();
     produce("cut", 0, two);
-    assertThat(run(ingest.formatted("cut")).failed()).contains("partition 0, offset 3", "lost records that were applied");
+    assertThat(run(ingest.formatted("cut")).failed())
+        .contains("partition 0, offset 3", "lost records that were applied");
     assertThat(first.number("SELECT count(*) FROM cut")).isEqualTo(3);
     for (int rows = 4; rows <= 6; rows += 2) {
       produce("uncut", 0, two);
@@ -517,7 +554,8 @@ class FeedsTest extends OnCluster {
     }
     produce(records);
     run("ingest spread --from kafka:/spread --once").succeeded();
-    assertThat(first.rows("SELECT round, count(*) FROM spread GROUP BY 1")).containsExactly("2,9000");
+    assertThat(first.rows("SELECT round, count(*) FROM spread GROUP BY 1"))
+        .containsExactly("2,9000");
   }
 
   @Test

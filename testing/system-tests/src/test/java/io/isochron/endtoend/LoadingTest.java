@@ -20,7 +20,6 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.ArrayList;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -538,7 +537,8 @@ class LoadingTest extends OnCluster {
   }
 
   @Test
-  void aRandomLoadIsTheSameInOnePartAsInManyAndItsExportLoadsBackEqual(@TempDir Path folder) throws Exception {
+  void aRandomLoadIsTheSameInOnePartAsInManyAndItsExportLoadsBackEqual(@TempDir Path folder)
+      throws Exception {
     long firstSeed = Long.getLong("seed", 1);
     int saved = 0;
     for (long seed = firstSeed; seed < firstSeed + Integer.getInteger("rounds", 4); seed++) {
@@ -555,17 +555,29 @@ class LoadingTest extends OnCluster {
           parts.add(Files.write(folder.resolve(from + ".csv"), part));
         }
         Load.Packing packing = random.nextBoolean() ? Load.Packing.ALWAYS : Load.Packing.NEVER;
-        String outcome = outcomeOf(asWritten("in_one", List.of(Files.write(folder.resolve("all.csv"), lines)), 1));
-        assertThat(outcomeOf(asWritten("in_many", parts, 4).withPacking(packing))).as("-Dseed=%d", seed).isEqualTo(outcome).isIn("saved", "breaks a constraint");
-        assertThat(first.copyOut(table.contents("in_many"))).as("-Dseed=%d", seed).isEqualTo(first.copyOut(table.contents("in_one")));
+        String outcome =
+            outcomeOf(
+                asWritten("in_one", List.of(Files.write(folder.resolve("all.csv"), lines)), 1));
+        assertThat(outcomeOf(asWritten("in_many", parts, 4).withPacking(packing)))
+            .as("-Dseed=%d", seed)
+            .isEqualTo(outcome)
+            .isIn("saved", "breaks a constraint");
+        assertThat(first.copyOut(table.contents("in_many")))
+            .as("-Dseed=%d", seed)
+            .isEqualTo(first.copyOut(table.contents("in_one")));
         saved += outcome.equals("saved") ? 1 : 0;
       }
       for (String name : List.of("back.csv", "back.parquet")) {
         Path file = folder.resolve(name);
-        new Export("in_many", "latest", Export.Format.ofName(file), 2, false).to(file, cluster.connection());
+        new Export("in_many", "latest", Export.Format.ofName(file), 2, false)
+            .to(file, cluster.connection());
         first.run(table.create("loaded_back"));
-        assertThat(outcomeOf(asWritten("loaded_back", List.of(file), 2))).as("-Dseed=%d", seed).isEqualTo("saved");
-        assertThat(checksums("loaded_back")).as("-Dseed=%d, %s", seed, name).isEqualTo(checksums("in_many"));
+        assertThat(outcomeOf(asWritten("loaded_back", List.of(file), 2)))
+            .as("-Dseed=%d", seed)
+            .isEqualTo("saved");
+        assertThat(checksums("loaded_back"))
+            .as("-Dseed=%d, %s", seed, name)
+            .isEqualTo(checksums("in_many"));
         first.run("DROP TABLE loaded_back");
       }
       first.run("DROP TABLE in_one, in_many");
@@ -574,7 +586,9 @@ class LoadingTest extends OnCluster {
   }
 
   private static Load asWritten(String table, List<Path> files, int streams) {
-    Dialect dialect = new Dialect(true, List.of(), 0, UTF_8, null, null, null, null, null, null, ZoneOffset.UTC, true);
+    Dialect dialect =
+        new Dialect(
+            true, List.of(), 0, UTF_8, null, null, null, null, null, null, ZoneOffset.UTC, true);
     return new Load(table, files, dialect, null, Duration.ofMinutes(1), streams, false, 0);
   }
 
@@ -583,7 +597,9 @@ class LoadingTest extends OnCluster {
       Loader.load(cluster.connection(), load, _ -> {});
       return "saved";
     } catch (SQLException e) {
-      return String.valueOf(e.getSQLState()).startsWith("23") ? "breaks a constraint" : e.toString();
+      return String.valueOf(e.getSQLState()).startsWith("23")
+          ? "breaks a constraint"
+          : e.toString();
     }
   }
 

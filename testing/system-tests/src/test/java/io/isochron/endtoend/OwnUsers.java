@@ -1,5 +1,6 @@
 package io.isochron.endtoend;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,8 +69,10 @@ record OwnUsers(PostgresServer postgres, ClickHouseServer clickHouse, TarantoolS
                     .containsExactlyInAnyOrderElementsOf(expected));
   }
 
-  void awaitRowsInPostgres(List<String> expected, String function, long delta, String column) {
-    assertThat(once(() -> inPostgres(function, delta, column))).isEqualTo(expected);
+  void awaitRowsIn(
+      String server, List<String> expected, String function, long delta, String... columns) {
+    assertThat(once(requireNonNull(reads(function, delta, List.of(columns)).get(server))))
+        .isEqualTo(expected);
   }
 
   void assertRefused(String table, long delta, String column) {

@@ -29,11 +29,17 @@ final class RandomLoad {
           case 1 -> "id SERIAL";
           default -> "id INT PRIMARY KEY";
         });
-    all.add("code INT UNIQUE, amount INT DEFAULT 1 CHECK (amount > 0), stamp TIMESTAMPTZ DEFAULT now()");
+    all.add(
+        "code INT UNIQUE, amount INT DEFAULT 1 CHECK (amount > 0), stamp TIMESTAMPTZ DEFAULT now()");
     for (int column = 0; column < 8; column++) {
       Family family = RandomColumns.family(random);
       families.put("c" + column, family);
-      all.add("c%d %s%s".formatted(column, any(random, family.types()), random.nextBoolean() ? "" : " DEFAULT " + family.literal(random)));
+      all.add(
+          "c%d %s%s"
+              .formatted(
+                  column,
+                  any(random, family.types()),
+                  random.nextBoolean() ? "" : " DEFAULT " + family.literal(random)));
     }
     columns = String.join(", ", all);
     if (kindOfKey > 1) {
@@ -67,7 +73,9 @@ final class RandomLoad {
   private String cell(String column, int id) {
     Family family = families.get(column);
     if (family != null) {
-      return random.nextInt(5) == 0 ? "" : '"' + any(random, family.values()).replace("\"", "\"\"") + '"';
+      return random.nextInt(5) == 0
+          ? ""
+          : '"' + any(random, family.values()).replace("\"", "\"\"") + '"';
     }
     boolean isBad = random.nextInt(8 * KEYS) == 0;
     return String.valueOf(

@@ -19,6 +19,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -83,6 +84,53 @@ class RealEnginesTest extends OnCluster {
     System.out.println(findings);
     assertThat(findings.differences()).isEmpty();
     assertThat(findings.share(Findings.Outcome.REFUSED)).as("seed " + firstSeed).isLessThan(0.1);
+  }
+
+  /** The servers hold the table from some step on, so they copy the history before it. */
+  @Test
+  void eachServerEqualsPostgresAtEveryDeltaOfARandomHistory() throws Exception {
+    first.run("SET max_wait = '3min'");
+    long firstSeed = Long.getLong("seed", 1);
+    for (long seed = firstSeed; seed < firstSeed + Integer.getInteger("rounds", 2); seed++) {
+      Random random = new Random(seed);
+      RandomTableHistory history = new RandomTableHistory(random, "history" + seed);
+      String inServers = " SET (engines = '" + String.join(",", ENGINES) + "')";
+      Map<String, String> expected = new LinkedHashMap<>();
+      try (Client source = new Client(postgres.connect())) {
+        String create = history.create();
+        source.run(create);
+        first.run(create + " WITH (engines = 'row,column', shards = 2)");
+        int copiedAt = seed % 2 == 0 ? 0 : random.nextInt(20);
+        for (int step = 0; step < 30; step++) {
+          if (step == copiedAt) {
+            first.run("ALTER TABLE " + history.table() + inServers);
+          }
+          String statement = step == 0 ? history.insert() : history.next();
+          source.run(statement);
+          long delta = first.commit(statement);
+          for (String rows :
+              List.of(" ORDER BY id", " WHERE id IN (1, 2, 3, 4, 5, 6) ORDER BY id")) {
+            String all = "(SELECT * FROM " + history.table();
+            expected.put(
+                all + " FOR SYSTEM_TIME AS OF DELTA " + delta + rows + ")",
+                source.copyOut(all + rows + ")"));
+          }
+          if (random.nextInt(4) == 0) {
+            first.run("SELECT await_applied(" + delta + ")");
+          }
+        }
+      }
+      first.run("SELECT await_applied(read_delta())");
+      for (String engine : ENGINES) {
+        first.run("SET engine = '" + engine + "'");
+        for (var query : expected.entrySet()) {
+          assertThat(first.copyOut(query.getKey()))
+              .as("-Dseed=%d: %s in %s", seed, query.getKey(), engine)
+              .isEqualTo(query.getValue());
+        }
+      }
+      first.run("SET engine = 'auto'", "DROP TABLE " + history.table());
+    }
   }
 
   @Test
@@ -195,13 +243,18 @@ class RealEnginesTest extends OnCluster {
   }
 
   @Test
-  void aViewHasAColumnThatWasAddedBeforeItsTableCameToTheServer() throws SQLException {
+  void aViewHasAColumnThatWasAddedBeforeItsTableCameToTheServer() throws Exception {
     first.run(
         "CREATE TABLE late (id INT PRIMARY KEY) WITH (engines = 'row,column', shards = 1)",
-        "INSERT INTO late VALUES (1), (2)",
+        "INSERT INTO late SELECT generate_series(1, 20000)");
+    // With the stages at hand, the servers would replay those and copy no snapshot.
+    awaitNoStages("row-1");
+    awaitNoStages("column-1");
+    first.run(
         "ALTER TABLE late ADD tax INT DEFAULT 7",
         "ALTER TABLE late SET (engines = '" + String.join(",", ENGINES) + "')");
-    assertThat(rowsOfEach("SELECT tax FROM late")).containsExactly("7", "7");
+    assertThat(rowsOfEach("SELECT tax FROM late WHERE id < 3")).containsExactly("7", "7");
+    first.run("DELETE FROM late WHERE id > 2");
     long delta = first.commit("UPDATE late SET tax = 19 WHERE id = 1");
     new OwnUsers(postgres, clickHouse, tarantool)
         .awaitRows(List.of("1,19", "2,7"), "late", delta, "id", "tax");
@@ -218,7 +271,7 @@ class RealEnginesTest extends OnCluster {
       long delta = first.commit("INSERT INTO %s.%s VALUES ('%2$s')".formatted(schema, name));
       long id = first.number("SELECT table_id FROM sys.tables WHERE last_delta = " + delta);
       new OwnUsers(postgres, clickHouse, tarantool)
-          .awaitRowsInPostgres(List.of(name), "sys_table_" + id, delta, "id");
+          .awaitRowsIn("postgres", List.of(name), "sys_table_" + id, delta, "id");
     }
   }
 

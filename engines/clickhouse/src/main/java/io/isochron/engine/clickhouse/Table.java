@@ -13,6 +13,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.engine.clickhouse.Block.Column;
 import io.isochron.engine.server.Layout;
 import io.isochron.engine.server.Mark;
+import io.isochron.pgvalues.PortableText;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -158,6 +159,9 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
   Reading read(Layout wanted, Selection selection, int most, Duration patience) {
     List<Column> columns = new ArrayList<>(SYSTEM);
     wanted.values().forEach(field -> columns.add(value(field)));
+    List<Layout.Field> keys =
+        wanted.keys().stream().filter(it -> !PortableText.isNeeded(it.type())).toList();
+    keys.forEach(field -> columns.add(key(field)));
     String stored = columns.stream().map(Column::name).collect(Collectors.joining(", "));
     String source =
         "FROM %s FINAL WHERE %s OR (%s) ORDER BY sys_key, sys_from"
@@ -181,8 +185,27 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
     for (int i = 0; i < wanted.values().size(); i++) {
       changes = changes.with(wanted.values().get(i).id(), found.get(SYSTEM.size() + i));
     }
+    if (!keys.isEmpty()) {
+      requireKeys(
+          wanted, changes.keys(), keys, found.subList(found.size() - keys.size(), found.size()));
+    }
     return new Reading(
         answer.head(), unpackRest(changes, (BytesVector) found.get(3), wanted.restIds()));
+  }
+
+  /** Sums and views go by the key's columns, and all else by {@code sys_key}. */
+  private static void requireKeys(
+      Layout layout, BytesVector keys, List<Layout.Field> fields, List<Vector> found) {
+    Vector[] parts = layout.keyCodec().decode(keys);
+    for (int i = 0; i < fields.size(); i++) {
+      parts[layout.keys().indexOf(fields.get(i))] = found.get(i);
+    }
+    BytesVector ofColumns = layout.keyCodec().encode(parts);
+    for (int row = 0; row < keys.size(); row++) {
+      if (keys.compare(row, ofColumns, row) != 0) {
+        throw SqlState.DAMAGED.error("its server holds a row whose key and sys_key differ");
+      }
+    }
   }
 
   /** The head that a statement saw, and its other rows. */

@@ -344,6 +344,25 @@ abstract class ClickHouseContract extends ServerContract {
     return found;
   }
 
+  /** Only sums and views use that column, so a check of the rows would not come upon it. */
+  @Test
+  void aScanRefusesAKeyColumnThatWasChangedByHand() {
+    int key = NumberedRows.SCHEMA.keyColumns().getFirst().id();
+    withEngine(
+        (engine, namespace) -> {
+          try (Copy copy = engine.open(ID)) {
+            NumberedRows.apply(copy, NumberedRows.upserts(LongStream.range(0, 5)));
+            for (String change : List.of("sys_try + 1, 1, 77", "sys_try, -1, 3")) {
+              server()
+                  .run(
+                      "INSERT INTO %1$s (sys_key, sys_from, sys_try, sys_sign, c%2$d) SELECT sys_key, sys_from, %3$s FROM %1$s WHERE c%2$d = 3 AND sys_sign = 1"
+                          .formatted(copies(namespace).getFirst(), key, change));
+            }
+            assertDamaged(() -> NumberedRows.count(copy, Scan.at(1)));
+          }
+        });
+  }
+
   @Test
   void aRetypedColumnIsNotSummedAndFailsTheIdleCheck() {
     Column key = NumberedRows.SCHEMA.keyColumns().getFirst();

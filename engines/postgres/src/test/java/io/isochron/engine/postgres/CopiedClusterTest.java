@@ -1,6 +1,7 @@
 package io.isochron.engine.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy of a cluster's folders has the original's URL, and must leave its server alone. */
 class CopiedClusterTest {
@@ -113,6 +115,63 @@ class CopiedClusterTest {
     }
     assertThat(rows("live", SECRETS)).isEqualTo(5);
     assertThat(rows("original", SECRETS)).isEqualTo(30);
+  }
+
+  @Test
+  void aSnapshotLeavesTheRowsOfAnOriginalThatHasRunIdleSince() throws IOException {
+    sweep("original", SECRETS);
+    writeInSnapshot();
+    assertThatCode(() -> assertThat(rows("original", SECRETS)).isEqualTo(10))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "until the original runs again, its snapshot is just like a disk that was moved",
+      withExceptions = AssertionError.class)
+  void aSnapshotLeavesTheRowsOfAnOriginalThatHasNotRunSince() throws IOException {
+    writeInSnapshot();
+    assertThatCode(() -> assertThat(rows("original", SECRETS)).isEqualTo(10))
+        .doesNotThrowAnyException();
+  }
+
+  private void writeInSnapshot() throws IOException {
+    try (ServerEngine snapshot = openSnapshot("copy")) {
+      snapshot.drop(ID);
+      addRows(snapshot, 20);
+      snapshot.sweep();
+    }
+  }
+
+  @Test
+  void aRunningNodeNeverTakesOnWhatASnapshotWroteAsTheServerWasSetBack() throws IOException {
+    try (ServerEngine original = open("original", SECRETS);
+        Copy running = original.open(ID)) {
+      writeInSnapshotBesideTheSharedToken();
+      assertThatThrownBy(() -> NumberedRows.apply(running, NumberedRows.upserts(LongStream.of(99))))
+          .isInstanceOf(IsochronException.class);
+      rebuildWith(original, 5);
+    }
+    assertThat(rows("original", SECRETS)).isEqualTo(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node's disk does not say how far it has written each copy",
+      withExceptions = AssertionError.class)
+  void aNodeThatStartsNeverTakesOnWhatASnapshotWroteAsTheServerWasSetBack() throws IOException {
+    writeInSnapshotBesideTheSharedToken();
+    assertThatThrownBy(() -> rows("original", SECRETS)).isInstanceOf(IsochronException.class);
+  }
+
+  /** As if the server was set back just before the write, and the snapshot died just after it. */
+  private void writeInSnapshotBesideTheSharedToken() throws IOException {
+    try (Server bare = client(namespace());
+        ServerEngine snapshot = openSnapshot("copy")) {
+      String shared = bare.writer().orElseThrow();
+      addRows(snapshot, 20);
+      assertThat(bare.replaceWriter(bare.writer().orElseThrow(), shared)).isTrue();
+    }
   }
 
   @Test

@@ -60,6 +60,10 @@ public final class Lease {
     return Optional.of(String.join("+", tokens.stream().sorted().toList()));
   }
 
+  boolean wasEverTaken() {
+    return kept;
+  }
+
   boolean isHeldIn(Server server) {
     return isOwn(server, read(server));
   }

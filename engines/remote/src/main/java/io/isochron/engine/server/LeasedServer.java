@@ -3,6 +3,7 @@ package io.isochron.engine.server;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.StoredRow;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Aggregation;
@@ -11,7 +12,9 @@ import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +48,12 @@ final class LeasedServer implements Server {
 
   /** The latest delta that any copy has been given. */
   private final AtomicLong toCover = new AtomicLong();
+
+  /**
+   * How far each copy was when this run first met it, or has been written since. Anything later is
+   * another's, whose write reached a server that had just been set back to a token of both.
+   */
+  private final Map<Generation, Long> written = new ConcurrentHashMap<>();
 
   private final SharedStep looks = new SharedStep();
   private final SharedStep renewals = new SharedStep();
@@ -117,6 +126,15 @@ final class LeasedServer implements Server {
     lease.forgetEarlierRuns();
   }
 
+  /**
+   * No copy of the disk that was made before now can take the namespace over, however idle this is.
+   */
+  void outdateSnapshots() {
+    if (lease.wasEverTaken()) {
+      renewed();
+    }
+  }
+
   @Override
   public void check() {
     current().check();
@@ -135,18 +153,19 @@ final class LeasedServer implements Server {
   @Override
   public Store create(Generation generation, Schema schema) {
     Server server = renewed();
-    return new LeasedStore(server, server.create(generation, schema));
+    return new LeasedStore(server, generation, server.create(generation, schema));
   }
 
   @Override
   public Store open(Generation generation) {
     Server server = current();
-    return new LeasedStore(server, server.open(generation));
+    return new LeasedStore(server, generation, server.open(generation));
   }
 
   @Override
   public void drop(Generation generation) {
     renewed().drop(generation);
+    written.remove(generation);
   }
 
   @Override
@@ -178,6 +197,7 @@ final class LeasedServer implements Server {
 
   private final class LeasedStore implements Store {
     private final Server server;
+    private final Generation generation;
     private final Store store;
 
     /** The floor that the last purge was for. */
@@ -186,7 +206,8 @@ final class LeasedServer implements Server {
     /** Whether a read has met a token that is not the node's own. */
     private volatile boolean sawAnother;
 
-    LeasedStore(Server server, Store store) {
+    LeasedStore(Server server, Generation generation, Store store) {
+      this.generation = generation;
       this.server = server;
       this.store = store.reportingWriter(this::saw);
     }
@@ -215,7 +236,11 @@ final class LeasedServer implements Server {
 
     @Override
     public Mark mark() {
-      return checked(store.mark());
+      Mark mark = checked(store.mark());
+      if (mark.applied() > written.computeIfAbsent(generation, _ -> mark.applied())) {
+        throw SqlState.DAMAGED.error("its server has a delta that this node has not written there");
+      }
+      return mark;
     }
 
     /** Leaves the server with a token that no disk has whose history lacks the delta. */
@@ -232,7 +257,16 @@ final class LeasedServer implements Server {
 
     private void covering(long delta, Runnable write) {
       cover(delta);
-      write.run();
+      long before = written.getOrDefault(generation, 0L);
+      written.merge(generation, delta, Math::max);
+      try {
+        write.run();
+      } catch (IsochronException e) {
+        if (Mark.isMoved(e)) {
+          written.put(generation, before);
+        }
+        throw e;
+      }
       cover(delta);
     }
 
@@ -253,6 +287,7 @@ final class LeasedServer implements Server {
 
     @Override
     public void fill(Snapshot snapshot, BatchCursor versions) {
+      written.merge(generation, snapshot.delta(), Math::max);
       store.fill(snapshot, versions);
     }
 

@@ -9,6 +9,9 @@ import io.isochron.core.error.SqlState;
  * @param applied the last delta that it has all of
  */
 public record Mark(long applied, long floor) {
+  private static final String MOVED =
+      "its server no longer holds the delta that it did; it was restored, or has failed over";
+
   /** Throws unless this mark, just read from the server, covers all that a read counts on. */
   public void require(Mark needed) {
     if (applied < needed.applied || floor > needed.floor) {
@@ -18,8 +21,11 @@ public record Mark(long applied, long floor) {
 
   /** The error for a store that is whole, but not where it was left. It is then opened afresh. */
   public static IsochronException moved() {
-    return SqlState.NODE_UNREACHABLE.error(
-        "its server no longer holds the delta that it did; it was restored, or has failed over");
+    return SqlState.NODE_UNREACHABLE.error(MOVED);
+  }
+
+  static boolean isMoved(IsochronException failure) {
+    return MOVED.equals(failure.getMessage());
   }
 
   /** The error for a store whose mark is missing. It is then rebuilt. */

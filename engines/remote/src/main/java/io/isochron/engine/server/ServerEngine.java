@@ -178,7 +178,10 @@ public final class ServerEngine implements Engine {
     publisher.publish(tables);
   }
 
-  /** Removes from the server what was dropped, replaced or never finished, once nobody reads it. */
+  /**
+   * Removes from the server what was dropped, replaced or never finished, once nobody reads it.
+   * Also renews the lease.
+   */
   public void sweep() {
     for (Generation generation : server.list()) {
       // In this order, since a new generation is claimed while it is pinned.
@@ -187,6 +190,9 @@ public final class ServerEngine implements Engine {
       }
     }
     afterSweep.run();
+    if (server instanceof LeasedServer leased) {
+      leased.outdateSnapshots();
+    }
   }
 
   @Override

@@ -27,7 +27,12 @@ record Functions(Requests requests, String prefix) implements Views {
   public void define(TableView view) {
     List<?> keys =
         view.schema().keyColumns().stream()
-            .map(it -> List.of(describe(it), KeyCodec.width(it.type())))
+            .map(
+                it ->
+                    List.of(
+                        describe(it),
+                        KeyCodec.width(it.type()),
+                        PortableText.isNeeded(it.type()) ? "hidden" : "shown"))
             .toList();
     List<?> values =
         view.columns().stream()

@@ -58,6 +58,9 @@ local function read_key(key, row)
       local ends = key:find('\0\0', at, true)
       row[column[2]], at = (key:sub(at, ends - 1):gsub('%z\1', '\0')), ends + 2
     end
+    if part[3] == 'hidden' then
+      row[column[2]] = nil
+    end
   end
 end
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.ColumnIds;
@@ -20,7 +21,6 @@ import java.io.UncheckedIOException;
 import java.time.ZoneOffset;
 import java.util.Iterator;
 import java.util.List;
-import io.isochron.catalog.state.LogicalTable;
 
 /** Describes a table as it was at a delta, for a consumer. */
 final class TableJson {
@@ -77,8 +77,10 @@ final class TableJson {
     List<String> first = List.of();
     for (Table generation : LogicalTable.of(state, table).generations()) {
       Schema schema = generation.schemaAt(generation.createdAt());
-      List<String> names = schema.columns().stream().filter(schema::isKey).map(Column::name).toList();
-      if (names.size() != first.size() || names.contains(Schema.HIDDEN_KEY) != first.contains(Schema.HIDDEN_KEY)) {
+      List<String> names =
+          schema.columns().stream().filter(schema::isKey).map(Column::name).toList();
+      if (names.size() != first.size()
+          || names.contains(Schema.HIDDEN_KEY) != first.contains(Schema.HIDDEN_KEY)) {
         first = names;
       }
       if (generation.id() == table.id()) {

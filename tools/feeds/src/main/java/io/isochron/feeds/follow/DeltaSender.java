@@ -110,7 +110,8 @@ final class DeltaSender {
     long count = 0;
     for (Action action : delta.actions()) {
       switch (action) {
-        case Action.Rebuild(TableShape old, _) -> count += stream(delta, old, old.everyRow(previous, number, true));
+        case Action.Rebuild(TableShape old, _) ->
+            count += stream(delta, old, old.everyRow(previous, number, true));
         case Action.Drop(TableShape old) -> send(delta, old, "drop", "");
         case Action.Recovery() -> send(delta, null, "recovery", ",\"previous_delta\":" + previous);
         case Action.Write _, Action.Begin _, Action.Alter _ -> {}
@@ -127,10 +128,14 @@ final class DeltaSender {
     for (Action action : delta.actions()) {
       count +=
           switch (action) {
-            case Action.Write(TableShape table) -> stream(delta, table, table.netChanges(previous, number));
-            case Action.Alter(_, TableShape table) -> stream(delta, table, table.netChanges(previous, number));
-            case Action.Begin(TableShape table) -> stream(delta, table, table.everyRow(number, number, false));
-            case Action.Rebuild(_, TableShape table) -> stream(delta, table, table.everyRow(number, number, false));
+            case Action.Write(TableShape table) ->
+                stream(delta, table, table.netChanges(previous, number));
+            case Action.Alter(_, TableShape table) ->
+                stream(delta, table, table.netChanges(previous, number));
+            case Action.Begin(TableShape table) ->
+                stream(delta, table, table.everyRow(number, number, false));
+            case Action.Rebuild(_, TableShape table) ->
+                stream(delta, table, table.everyRow(number, number, false));
             case Action.Drop _, Action.Recovery _ -> 0;
           };
     }

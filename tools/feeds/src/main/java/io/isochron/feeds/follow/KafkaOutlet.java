@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends events in Kafka's transactions. Each also stores its last delta, as the metadata of a
- * consumer group's offset, so Kafka itself says where to go on. The offset is the number of partitions that rows are spread over,
- * which stays as it first was, so that each row's events stay in order.
+ * consumer group's offset, so Kafka itself says where to go on. The offset is the number of
+ * partitions that rows are spread over, which stays as it first was, so that each row's events stay
+ * in order.
  */
 public final class KafkaOutlet implements Outlet {
   private static final byte[] KEY_OF_NO_ROW = "{}".getBytes(UTF_8);
@@ -76,8 +77,12 @@ public final class KafkaOutlet implements Outlet {
       producer.initTransactions();
       int partitions = producer.partitionsFor(topic.name()).size();
       OffsetAndMetadata stored = reader.committed(Set.of(first)).get(first);
-      int ofRows = stored == null || stored.offset() == 0 ? partitions : Math.clamp(stored.offset(), 1, partitions);
-      session = new Session(producer, reader.groupMetadata(), partitions, ofRows, consumer.identity());
+      int ofRows =
+          stored == null || stored.offset() == 0
+              ? partitions
+              : Math.clamp(stored.offset(), 1, partitions);
+      session =
+          new Session(producer, reader.groupMetadata(), partitions, ofRows, consumer.identity());
       long delta = position(consumer, stored);
       producer.beginTransaction();
       commit(delta);
@@ -161,7 +166,8 @@ public final class KafkaOutlet implements Outlet {
     Session open = requireNonNull(session);
     try {
       open.producer.sendOffsetsToTransaction(
-          Map.of(first, new OffsetAndMetadata(open.ofRows, open.identity + " delta " + delta)), open.group);
+          Map.of(first, new OffsetAndMetadata(open.ofRows, open.identity + " delta " + delta)),
+          open.group);
       open.producer.commitTransaction();
       open.producer.beginTransaction();
     } catch (KafkaException e) {

@@ -44,7 +44,8 @@ final class Compaction {
   }
 
   List<ConsumerRecord<byte[], byte[]>> marked(List<ConsumerRecord<byte[], byte[]>> records) {
-    sawGapsIn(records.stream().filter(Compaction::followsGap).map(ConsumerRecord::partition).toList());
+    sawGapsIn(
+        records.stream().filter(Compaction::followsGap).map(ConsumerRecord::partition).toList());
     for (ConsumerRecord<byte[], byte[]> record : records) {
       if (record.offset() < doubtedBefore.get(record.partition())) {
         if (followsGap(record)) {

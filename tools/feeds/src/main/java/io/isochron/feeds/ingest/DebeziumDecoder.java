@@ -84,7 +84,10 @@ final class DebeziumDecoder implements Decoder {
     List<String> unlogged = readRow(value, envelope, deletes ? "before" : "after", deletes);
     Line read = line.finish(record, deletes);
     if (deletes) {
-      read = line.anyKeyValue(DoubtfulKey::isFiller) ? read.doubting(doubtfulKey(value, envelope)) : read;
+      read =
+          line.anyKeyValue(DoubtfulKey::isFiller)
+              ? read.doubting(doubtfulKey(value, envelope))
+              : read;
       return has(record, NEW_KEY)
           ? read.as(new KeyChange.From(source(value, envelope), line.keyValues()), null)
           : read;
@@ -97,9 +100,11 @@ final class DebeziumDecoder implements Decoder {
       throw SqlState.NOT_SUPPORTED.error(lacking.refusal("it has no key to find them by"));
     }
     if (has(record, Compaction.IN_DOUBT)) {
-      throw SqlState.NOT_SUPPORTED.error(lacking.refusal("Kafka may have compacted their last change away"));
+      throw SqlState.NOT_SUPPORTED.error(
+          lacking.refusal("Kafka may have compacted their last change away"));
     }
-    return read.as(envelope.op.equals("u") ? null : new KeyChange.To(source(value, envelope)), lacking);
+    return read.as(
+        envelope.op.equals("u") ? null : new KeyChange.To(source(value, envelope)), lacking);
   }
 
   /** Null unless the source has surely logged a value outside the key. */
@@ -112,9 +117,15 @@ final class DebeziumDecoder implements Decoder {
         json.nextToken();
         int column = line.column(name);
         Field field = column == LineBuilder.IGNORED ? null : line.field(column);
-        String text = field == null ? null : values.surelyLogged(json, field.type(), row == null ? null : row.parts().get(name));
+        String text =
+            field == null
+                ? null
+                : values.surelyLogged(
+                    json, field.type(), row == null ? null : row.parts().get(name));
         if (field != null && field.isExact() && text != null) {
-          logged.add("%s = CAST(%s AS %s)".formatted(Sql.identifier(field.name()), Sql.literal(text), field.type()));
+          logged.add(
+              "%s = CAST(%s AS %s)"
+                  .formatted(Sql.identifier(field.name()), Sql.literal(text), field.type()));
           hasOther |= !line.isKey(column);
         }
         json.skipChildren();

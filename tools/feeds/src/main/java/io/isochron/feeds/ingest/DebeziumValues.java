@@ -81,7 +81,8 @@ final class DebeziumValues {
   }
 
   /** An old value, unless Debezium may have made it up, or it cannot be compared. */
-  @Nullable String surelyLogged(JsonParser json, DataType type, @Nullable ConnectSchema schema) throws IOException {
+  @Nullable String surelyLogged(JsonParser json, DataType type, @Nullable ConnectSchema schema)
+      throws IOException {
     if (!json.currentToken().isScalarValue()
         || type.kind() == DataType.Kind.JSON
         || schema != null && JsonDecoder.whole(json).equals(schema.usual())) {

@@ -60,7 +60,9 @@ final class DeltaWriter {
   Outcome store(Position.Fact fact, List<Long> numbers) throws SQLException {
     for (ListIterator<Offsets> series = position.series(fact).listIterator(); series.hasNext(); ) {
       Offsets last = series.next();
-      Offsets next = last.followedBy(numbers.subList(last.firstPartition(), last.firstPartition() + last.next().size()));
+      Offsets next =
+          last.followedBy(
+              numbers.subList(last.firstPartition(), last.firstPartition() + last.next().size()));
       if (!next.next().equals(last.next())) {
         Outcome outcome = commit(next, List.of(), _ -> {});
         if (!(outcome instanceof Outcome.Saved)) {
@@ -128,7 +130,8 @@ final class DeltaWriter {
         : first;
   }
 
-  private Outcome commit(Offsets next, List<List<Line>> runs, Consumer<String> told) throws SQLException {
+  private Outcome commit(Offsets next, List<List<Line>> runs, Consumer<String> told)
+      throws SQLException {
     try {
       return link.retrying(connection -> commit(connection, next, runs, told));
     } catch (ServerError e) {
@@ -140,7 +143,8 @@ final class DeltaWriter {
     }
   }
 
-  private Outcome commit(WireConnection connection, Offsets next, List<List<Line>> runs, Consumer<String> told)
+  private Outcome commit(
+      WireConnection connection, Offsets next, List<List<Line>> runs, Consumer<String> told)
       throws SQLException {
     connection.run(
         "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '1min'; SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL own_changes = 'visible'; SET LOCAL label = %s; SET LOCAL fingerprint = %s; LOCK TABLE %s"
@@ -162,13 +166,13 @@ final class DeltaWriter {
       connection.run("SELECT write_id()"); // This makes a delta though there is no row.
     }
     String delta = connection.run("COMMIT; SELECT last_commit_delta()").getFirst();
-    told.accept(
-        "delta %s: %d records".formatted(delta, runs.stream().mapToInt(List::size).sum()));
+    told.accept("delta %s: %d records".formatted(delta, runs.stream().mapToInt(List::size).sum()));
     return new Outcome.Saved();
   }
 
   /** Null if the table's rows are as the lines assume. Of several lines, it may name another. */
-  private @Nullable BadRecord unfitAmong(WireConnection connection, List<Line> run) throws SQLException {
+  private @Nullable BadRecord unfitAmong(WireConnection connection, List<Line> run)
+      throws SQLException {
     for (Line line : run) {
       DoubtfulKey key = line.doubtfulKey();
       if (key != null && key.isAnotherRows(connection, table)) {
@@ -178,7 +182,9 @@ final class DeltaWriter {
     List<Line> partial = run.stream().filter(it -> it.unlogged() != null).toList();
     return hasRowsOf(connection, partial)
         ? null
-        : unfit(partial.getFirst(), requireNonNull(partial.getFirst().unlogged()).refusal("the table does not have them"));
+        : unfit(
+            partial.getFirst(),
+            requireNonNull(partial.getFirst().unlogged()).refusal("the table does not have them"));
   }
 
   private static BadRecord unfit(Line line, String cause) {
@@ -188,7 +194,8 @@ final class DeltaWriter {
   private boolean hasRowsOf(WireConnection connection, List<Line> partial) throws SQLException {
     Stream<String> all = partial.stream().map(it -> requireNonNull(it.unlogged()).key()).distinct();
     for (List<String> keys : all.gather(Gatherers.windowFixed(KEYS_A_QUERY)).toList()) {
-      if (Long.parseLong(connection.run("SELECT count(*)" + table.rowsOf(keys)).getFirst()) < keys.size()) {
+      if (Long.parseLong(connection.run("SELECT count(*)" + table.rowsOf(keys)).getFirst())
+          < keys.size()) {
         return false;
       }
     }

@@ -26,6 +26,9 @@ record DoubtfulKey(String key, String logged) {
 
   boolean isAnotherRows(WireConnection connection, TargetTable table) throws SQLException {
     return connection.run("SELECT 1" + table.rowsOf(List.of(key)) + " AND " + logged).isEmpty()
-        && connection.run("SELECT 1 FROM %s WHERE %s LIMIT 2".formatted(table.sqlName(), logged)).size() == 1;
+        && connection
+                .run("SELECT 1 FROM %s WHERE %s LIMIT 2".formatted(table.sqlName(), logged))
+                .size()
+            == 1;
   }
 }

@@ -91,7 +91,9 @@ public final class Ingester {
     }
   }
 
-  private boolean runFromStoredOffsets(TopicAdmin admin, Layout layout, TargetTable table, TopicReader reader, DeleteSearch search) throws SQLException {
+  private boolean runFromStoredOffsets(
+      TopicAdmin admin, Layout layout, TargetTable table, TopicReader reader, DeleteSearch search)
+      throws SQLException {
     Position position = storedPosition(reader, layout, table);
     reader.seek(position.of(Fact.OFFSETS), position.of(Fact.EPOCHS), ingest.skips());
     spare = List.of();
@@ -113,7 +115,8 @@ public final class Ingester {
             || !admin.layout().equals(Optional.of(layout))) {
           break;
         }
-        Map<Fact, List<Long>> facts = Map.of(Fact.EPOCHS, reader.epochs(), Fact.DOUBTS, compaction.doubtedBefore());
+        Map<Fact, List<Long>> facts =
+            Map.of(Fact.EPOCHS, reader.epochs(), Fact.DOUBTS, compaction.doubtedBefore());
         writing = begin(() -> write(writer, facts, rows, parts));
         atEnd = spare.isEmpty() && reader.hasReached(end);
       }
@@ -179,7 +182,11 @@ public final class Ingester {
 
   /** Fetches the records of the next delta, and has other threads decode them. */
   private List<CompletableFuture<Decoded>> gather(
-      TopicReader reader, Compaction compaction, TargetTable table, List<Long> end, FutureTask<Outcome> writing)
+      TopicReader reader,
+      Compaction compaction,
+      TargetTable table,
+      List<Long> end,
+      FutureTask<Outcome> writing)
       throws SQLException {
     List<CompletableFuture<Decoded>> parts = new ArrayList<>();
     long due = System.nanoTime() + IDLE_CHECK.toNanos();
@@ -191,7 +198,8 @@ public final class Ingester {
       if (isOver || spare.isEmpty() && reader.hasReached(end)) {
         break;
       }
-      List<ConsumerRecord<byte[], byte[]>> fetched = spare.isEmpty() ? compaction.marked(reader.poll(POLL)) : spare;
+      List<ConsumerRecord<byte[], byte[]>> fetched =
+          spare.isEmpty() ? compaction.marked(reader.poll(POLL)) : spare;
       List<ConsumerRecord<byte[], byte[]>> taken =
           fetched.subList(0, Math.min(fetched.size(), ingest.mostRecords() - count));
       spare = List.copyOf(fetched.subList(taken.size(), fetched.size()));
@@ -213,7 +221,11 @@ public final class Ingester {
     return parts;
   }
 
-  private static Outcome write(DeltaWriter writer, Map<Fact, List<Long>> facts, KeyChanges rows, List<CompletableFuture<Decoded>> parts)
+  private static Outcome write(
+      DeltaWriter writer,
+      Map<Fact, List<Long>> facts,
+      KeyChanges rows,
+      List<CompletableFuture<Decoded>> parts)
       throws SQLException {
     for (var fact : facts.entrySet()) {
       Outcome outcome = writer.store(fact.getKey(), fact.getValue());

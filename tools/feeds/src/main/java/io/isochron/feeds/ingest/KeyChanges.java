@@ -50,7 +50,8 @@ final class KeyChanges {
 
   /** Goes through some lines in their order, as far as no partition has to wait. */
   private final class Pass {
-    private final Queue<Queue<Placed>> moving = new PriorityQueue<>(Comparator.comparingInt(it -> it.element().place));
+    private final Queue<Queue<Placed>> moving =
+        new PriorityQueue<>(Comparator.comparingInt(it -> it.element().place));
     private final List<Queue<Placed>> held = new ArrayList<>();
 
     // All by the ids of changes of key. Values are empty if they are not to be had.
@@ -62,9 +63,12 @@ final class KeyChanges {
       Map<Integer, Queue<Placed>> partitions = new HashMap<>();
       for (int place = 0; place < lines.size(); place++) {
         Line line = lines.get(place);
-        partitions.computeIfAbsent(line.partition(), _ -> new ArrayDeque<>()).add(new Placed(place, line));
+        partitions
+            .computeIfAbsent(line.partition(), _ -> new ArrayDeque<>())
+            .add(new Placed(place, line));
         switch (line.keyChange()) {
-          case KeyChange.To to -> creates.merge(to.id(), line, (one, other) -> one.unlogged() == null ? other : one);
+          case KeyChange.To to ->
+              creates.merge(to.id(), line, (one, other) -> one.unlogged() == null ? other : one);
           case KeyChange.From from -> deletes.add(from.id());
           case null -> {}
         }
@@ -81,7 +85,11 @@ final class KeyChanges {
         lookForDeletes();
       }
       waiting =
-          held.stream().flatMap(Queue::stream).sorted(Comparator.comparingInt(Placed::place)).map(Placed::line).toList();
+          held.stream()
+              .flatMap(Queue::stream)
+              .sorted(Comparator.comparingInt(Placed::place))
+              .map(Placed::line)
+              .toList();
       return new Outcome.Saved();
     }
 
@@ -129,7 +137,8 @@ final class KeyChanges {
     private void lookForDeletes() throws SQLException {
       List<String> awaited = held.stream().map(this::awaitedBy).toList();
       for (String id : awaited) {
-        Line delete = search.find(id, creates.keySet(), writer.position().of(Position.Fact.OFFSETS));
+        Line delete =
+            search.find(id, creates.keySet(), writer.position().of(Position.Fact.OFFSETS));
         if (delete == null) {
           release(id, Bytes.EMPTY);
         } else if (writer.position().hasApplied(delete)) {

@@ -81,8 +81,7 @@ record Offsets(String series, long number, int firstPartition, List<Long> next) 
     long past = number;
     for (long before = 0, step = 1; before + 1 < past; step *= 2) {
       long tried = Math.max(past - step, (before + past) / 2);
-      String[] then =
-          ofLabel(connection, "fingerprint", series + tried).getFirst().split(",", -1);
+      String[] then = ofLabel(connection, "fingerprint", series + tried).getFirst().split(",", -1);
       int place = line.partition() - firstPartition;
       if (place < then.length && Long.parseLong(then[place]) > line.offset()) {
         past = tried;
@@ -94,8 +93,10 @@ record Offsets(String series, long number, int firstPartition, List<Long> next) 
   }
 
   /** A column of a label's delta; nothing if it has not committed. */
-  static List<String> ofLabel(WireConnection connection, String column, String label) throws SQLException {
-    return connection.run("SELECT " + column + " FROM sys.deltas WHERE label = " + Sql.literal(label));
+  static List<String> ofLabel(WireConnection connection, String column, String label)
+      throws SQLException {
+    return connection.run(
+        "SELECT " + column + " FROM sys.deltas WHERE label = " + Sql.literal(label));
   }
 
   String label() {

@@ -38,7 +38,8 @@ final class Position {
       throws SQLException {
     for (Fact fact : Fact.values()) {
       List<Offsets> all = new ArrayList<>();
-      for (List<Long> some : earliest.stream().gather(Gatherers.windowFixed(Offsets.PARTITIONS)).toList()) {
+      for (List<Long> some :
+          earliest.stream().gather(Gatherers.windowFixed(Offsets.PARTITIONS)).toList()) {
         all.add(
             Offsets.read(
                 connection,
@@ -63,6 +64,8 @@ final class Position {
   }
 
   long deltaThatApplied(WireConnection connection, Line line) throws SQLException {
-    return series(Fact.OFFSETS).get(line.partition() / Offsets.PARTITIONS).deltaThatApplied(connection, line);
+    return series(Fact.OFFSETS)
+        .get(line.partition() / Offsets.PARTITIONS)
+        .deltaThatApplied(connection, line);
   }
 }

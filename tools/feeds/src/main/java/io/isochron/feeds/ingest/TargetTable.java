@@ -48,7 +48,8 @@ record TargetTable(
 
   /** The end of a query for some keys, as {@link LineBuilder#keyValues} gives them. */
   String rowsOf(List<String> keys) {
-    return " FROM %s WHERE (%s) IN (%s)".formatted(sqlName, Sql.identifiers(key), String.join(", ", keys));
+    return " FROM %s WHERE (%s) IN (%s)"
+        .formatted(sqlName, Sql.identifiers(key), String.join(", ", keys));
   }
 
   /** Whether its name still means this table, with these columns and keys. */

@@ -27,7 +27,9 @@ final class TopicAdmin implements AutoCloseable {
 
   TopicAdmin(KafkaTopic topic) {
     this.topic = topic;
-    admin = Admin.create(topic.configuration(Map.of("default.api.timeout.ms", PATIENCE_MILLIS), Map.of()));
+    admin =
+        Admin.create(
+            topic.configuration(Map.of("default.api.timeout.ms", PATIENCE_MILLIS), Map.of()));
   }
 
   KafkaTopic topic() {
@@ -36,7 +38,9 @@ final class TopicAdmin implements AutoCloseable {
 
   /** Nothing if there is no such topic. */
   Optional<Layout> layout() {
-    return answer(admin.describeTopics(List.of(topic.name())).allTopicNames(), UnknownTopicOrPartitionException.class)
+    return answer(
+            admin.describeTopics(List.of(topic.name())).allTopicNames(),
+            UnknownTopicOrPartitionException.class)
         .map(it -> requireNonNull(it.get(topic.name())))
         .map(it -> new Layout(it.topicId().toString(), it.partitions().size()));
   }

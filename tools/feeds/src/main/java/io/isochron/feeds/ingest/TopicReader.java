@@ -68,20 +68,31 @@ final class TopicReader implements AutoCloseable {
             .toList();
     Map<String, Object> defaults =
         Map.of(
-            "max.partition.fetch.bytes", Math.min(8 << 20, FETCHED_BYTES / layout.partitions()),
-            "fetch.max.wait.ms", 50,
-            "receive.buffer.bytes", -1,
-            "default.api.timeout.ms", TopicAdmin.PATIENCE_MILLIS);
+            "max.partition.fetch.bytes",
+            Math.min(8 << 20, FETCHED_BYTES / layout.partitions()),
+            "fetch.max.wait.ms",
+            50,
+            "receive.buffer.bytes",
+            -1,
+            "default.api.timeout.ms",
+            TopicAdmin.PATIENCE_MILLIS);
     Map<String, Object> fixed =
         Map.of(
-            "enable.auto.commit", false,
-            "isolation.level", "read_committed",
-            "auto.offset.reset", "none",
-            "allow.auto.create.topics", false,
-            "max.poll.records", 5000);
+            "enable.auto.commit",
+            false,
+            "isolation.level",
+            "read_committed",
+            "auto.offset.reset",
+            "none",
+            "allow.auto.create.topics",
+            false,
+            "max.poll.records",
+            5000);
     consumer =
         new KafkaConsumer<>(
-            admin.topic().configuration(defaults, fixed), new ByteArrayDeserializer(), new ByteArrayDeserializer());
+            admin.topic().configuration(defaults, fixed),
+            new ByteArrayDeserializer(),
+            new ByteArrayDeserializer());
   }
 
   List<Long> earliest() {
@@ -117,7 +128,10 @@ final class TopicReader implements AutoCloseable {
       partition.given = offsets.get(number);
       long from = partition.given;
       for (Ingest.Skip skip : skips) {
-        from = skip.covers(number, from) ? Math.clamp(earliest.get(number), from, skip.last() + 1) : from;
+        from =
+            skip.covers(number, from)
+                ? Math.clamp(earliest.get(number), from, skip.last() + 1)
+                : from;
       }
       // Kafka forgets the epochs of what it has deleted.
       partition.epochs = from > earliest.get(number) ? epochs.get(number) : 0;
@@ -164,7 +178,10 @@ final class TopicReader implements AutoCloseable {
       records.forEach(it -> partitions.get(it.partition()).fetched.add(it));
       records
           .nextOffsets()
-          .forEach((name, next) -> next.leaderEpoch().ifPresent(it -> partitions.get(name.partition()).epochs = it + 1L));
+          .forEach(
+              (name, next) ->
+                  next.leaderEpoch()
+                      .ifPresent(it -> partitions.get(name.partition()).epochs = it + 1L));
     } catch (OffsetOutOfRangeException e) {
       throw gone(e);
     }
@@ -172,7 +189,9 @@ final class TopicReader implements AutoCloseable {
 
   private long position(Partition partition) {
     try {
-      return partition.fetched.isEmpty() ? consumer.position(partition.name) : partition.fetched.element().offset();
+      return partition.fetched.isEmpty()
+          ? consumer.position(partition.name)
+          : partition.fetched.element().offset();
     } catch (OffsetOutOfRangeException e) {
       throw gone(e);
     }
@@ -186,7 +205,8 @@ final class TopicReader implements AutoCloseable {
     int number = wanted.getKey().partition();
     long first = earliest().get(number);
     return SqlState.HISTORY_GONE.error(
-        "topic %s, partition %d, offset %d: ".formatted(admin.topic().name(), number, wanted.getValue())
+        "topic %s, partition %d, offset %d: "
+                .formatted(admin.topic().name(), number, wanted.getValue())
             + (first > wanted.getValue()
                 ? "Kafka has deleted it before it was applied; to go on without what is gone, run again with --skip %d:%d-%d"
                     .formatted(number, wanted.getValue(), first - 1)

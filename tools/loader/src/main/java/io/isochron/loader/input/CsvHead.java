@@ -328,15 +328,24 @@ final class CsvHead {
     boolean isGuessed = dialect.decimal() == null && !dialect.asWritten() && delimiter != ';';
     for (int i = 0; i < fields.size() && isGuessed; i++) {
       Field field = fields.get(i);
-      if (field == null || field.type().kind() != DataType.Kind.DECIMAL || field.type().precision() == 0 || field.type().scale() >= 3) {
+      if (field == null
+          || field.type().kind() != DataType.Kind.DECIMAL
+          || field.type().precision() == 0
+          || field.type().scale() >= 3) {
         continue;
       }
       int column = i;
-      List<String> cells = rows.stream().map(it -> column < it.size() ? Cells.strip(it.get(column)) : "").toList();
-      String doubtful = cells.stream().filter(it -> it.matches("-?[1-9]\\d{0,2}\\.\\d\\d0")).findFirst().orElse(null);
+      List<String> cells =
+          rows.stream().map(it -> column < it.size() ? Cells.strip(it.get(column)) : "").toList();
+      String doubtful =
+          cells.stream()
+              .filter(it -> it.matches("-?[1-9]\\d{0,2}\\.\\d\\d0"))
+              .findFirst()
+              .orElse(null);
       if (doubtful != null
           && cells.stream().anyMatch(it -> it.matches("-?[1-9]\\d{0,2}"))
-          && cells.stream().noneMatch(it -> Numbers.markShown(it) != null || Numbers.isUngrouped(it))) {
+          && cells.stream()
+              .noneMatch(it -> Numbers.markShown(it) != null || Numbers.isUngrouped(it))) {
         throw error(rows.get(cells.indexOf(doubtful)), field.name(), Numbers.doubtOf(doubtful));
       }
     }

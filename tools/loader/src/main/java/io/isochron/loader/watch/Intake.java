@@ -201,7 +201,8 @@ final class Intake {
   /** Bad data, a broken constraint or limit, a type that does not fit, or an unreadable file. */
   private static boolean isOfContent(SQLException failure) {
     String state = String.valueOf(failure.getSQLState());
-    return state.matches("(?:22|23|0A|54)...") && !ServerError.is(failure, SqlState.SEQUENCE_EXHAUSTED)
+    return state.matches("(?:22|23|0A|54)...")
+            && !ServerError.is(failure, SqlState.SEQUENCE_EXHAUSTED)
         || ServerError.is(failure, SqlState.TYPE_MISMATCH)
         || ServerError.is(failure, SqlState.IO_ERROR) && !(failure instanceof ServerError);
   }

@@ -28,7 +28,9 @@ final class UnseenWriters {
     this.seesWritersOf = seesWritersOf;
   }
 
-  /** Takes the system's notices of this machine's writes in a folder, until the result is closed. */
+  /**
+   * Takes the system's notices of this machine's writes in a folder, until the result is closed.
+   */
   Closeable listenTo(Path folder) throws IOException {
     WatchService service = folder.getFileSystem().newWatchService();
     try {

@@ -77,10 +77,10 @@ public final class Watcher {
     requireTable();
     for (boolean first = true; isRunning(); first = false) {
       try (WatchLock lock =
-          WatchLock.take(
-              folder.resolve(".isochron-watch.lock"),
-              () -> notes.accept("another loader watches " + folder + "; this one stands by"));
- var _ = unseen.listenTo(folder)) {
+              WatchLock.take(
+                  folder.resolve(".isochron-watch.lock"),
+                  () -> notes.accept("another loader watches " + folder + "; this one stands by"));
+          var _ = unseen.listenTo(folder)) {
         if (first) {
           var _ = intake.state();
         }

@@ -61,7 +61,13 @@ class BothPathsTest {
   void soAreTheyAsWrittenIfTheFileLacksAColumn() throws Exception {
     asWritten = true;
     for (DataType first : List.of(DataType.TEXT, DataType.INTEGER)) {
-      assertThat(load("a,b\n" + "1,1\n".repeat(9) + ",\n1,1\n", first, DataType.INTEGER, DataType.INTEGER)).isEqualTo("1\t1\n".repeat(10));
+      assertThat(
+              load(
+                  "a,b\n" + "1,1\n".repeat(9) + ",\n1,1\n",
+                  first,
+                  DataType.INTEGER,
+                  DataType.INTEGER))
+          .isEqualTo("1\t1\n".repeat(10));
     }
   }
 

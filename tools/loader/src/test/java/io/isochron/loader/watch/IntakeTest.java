@@ -261,7 +261,9 @@ class IntakeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it has the times of a file that was renamed as soon as it was written", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "it has the times of a file that was renamed as soon as it was written",
+      withExceptions = AssertionError.class)
   void halfOfAFileThatWasNeverSeenToGrowIsNotSaved() throws IOException {
     seesWriters = false;
     Files.writeString(folder.resolve("1"), "half");
@@ -323,7 +325,8 @@ class IntakeTest {
   void aFolderKeepsToItsTableAndHasLabelsOfItsOwn() throws IOException {
     deliver("1", "a");
     drain();
-    assertThatThrownBy(new Intake(folder, Load.of("u", List.of()), this::save, () -> {}, unseen)::state)
+    assertThatThrownBy(
+            new Intake(folder, Load.of("u", List.of()), this::save, () -> {}, unseen)::state)
         .hasMessageContaining("table \"t\"");
     Files.writeString(folder.resolve(".isochron-watch"), "x", APPEND);
     assertThatThrownBy(new Intake(folder, options, this::save, () -> {}, unseen)::state)
