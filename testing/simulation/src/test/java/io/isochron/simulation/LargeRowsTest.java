@@ -13,18 +13,23 @@ import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.Backfill;
+import io.isochron.engine.Copy;
+import io.isochron.engine.Engine;
 import io.isochron.engine.Scan;
 import io.isochron.nodeapi.ReadCalls;
 import io.isochron.nodeapi.StageCalls;
 import io.isochron.testkit.sim.SimProcess;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeRowsTest {
   private static final int ROW_BYTES = 1_000_000;
@@ -116,6 +121,47 @@ class LargeRowsTest {
                       Futures.join(
                           scene.reads.lookup(wider, delta + 1, Rows.keys(keys).get(0), options)))
               .hasMessageContaining("too large for a point read");
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an engine is asked for as many keys as the rows so far suggest, and gives them all",
+      withExceptions = AssertionError.class)
+  void longRowsThatFollowShortOnesInAListOfKeysAreNotAllHeldAtOnce() {
+    List<Long> held = new ArrayList<>();
+    Scene.play(
+        List.of("row", "column"),
+        scene -> {
+          scene.hostEngine =
+              engine ->
+                  Plant.intercept(
+                      Engine.class, engine, "open", (open, _) -> weighed((Copy) open.get(), held));
+          Stream.of("row-1", "row-2").forEach(node -> scene.restart(node, Scene.Setup.USUAL));
+          scene.clock.sleep(Duration.ofSeconds(5));
+          List<String> keys = Scene.keys(55);
+          scene.upsert(keys.subList(0, 25), 1);
+          long delta = scene.upsert(keys.subList(25, 55), ROW_BYTES);
+          scene.awaitApplied();
+
+          ReadOptions options = new ReadOptions("row", Scene.WAIT);
+          Hold memory = MemoryBudget.unlimited().hold("rows");
+          Futures.join(
+              scene.reads.lookup(scene.table(), delta, Rows.keys(keys), options, memory, _ -> {}));
+        });
+    assertThat(Collections.max(held)).isLessThan(2L * ReadCalls.Lookup.MOST_BYTES);
+  }
+
+  private static Copy weighed(Copy copy, List<Long> bytes) {
+    return Plant.intercept(
+        Copy.class,
+        copy,
+        "lookup",
+        (lookup, _) -> {
+          List<StoredRow> rows =
+              ((List<?>) lookup.get()).stream().map(StoredRow.class::cast).toList();
+          bytes.add(StoredRow.bytesOf(rows));
+          return rows;
         });
   }
 }

@@ -121,6 +121,9 @@ final class Scene {
   /** The same: what comes between a host and its disk. */
   UnaryOperator<Disk> hostDisk = disk -> disk;
 
+  /** The same for its engine. */
+  UnaryOperator<Engine> hostEngine = engine -> engine;
+
   final Network wire;
   private final SimWorld world;
   private final UnaryOperator<String> zones;
@@ -272,7 +275,7 @@ final class Scene {
               end,
               process,
               hostDisk.apply(disk.folder("host")),
-              engine,
+              hostEngine.apply(engine),
               cold.seenBy(process),
               (_, _, _, _) -> {
                 throw new AssertionError("no SQL is run");

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.ProbeReply;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Futures;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The probe against real members. A member that is cut off goes on believing that it leads. */
 @Timeout(180)
@@ -134,6 +137,26 @@ class FreshnessTest {
 
       members.heal();
       assertThat(Futures.join(reader.fresh(PATIENCE)).lastDelta()).isEqualTo(deltas);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "any entry that the reader has not heard of is taken for a commit",
+      withExceptions = IsochronException.class)
+  void readsGoOnWithNoLeaderAfterAnEntryThatIsNoCommit() {
+    try (Members members = new Members(root, THREE, 1000).form()) {
+      Catalog reader = members.join("gateway-1");
+      Catalog writer = members.join("gateway-2");
+      long deltas = members.commit(writer, 1);
+      settle(members, reader, THREE);
+      members.cut("gateway-1", THREE);
+      writer.submit(new Command.Tick(), members.deadline());
+      THREE.forEach(member -> members.cut(member, THREE));
+      members.await("nobody leads", () -> THREE.stream().noneMatch(members::leads));
+      THREE.forEach(member -> members.mend("gateway-1", member));
+
+      assertThat(Futures.join(reader.fresh(Duration.ofSeconds(1))).lastDelta()).isEqualTo(deltas);
     }
   }
 
