@@ -4,6 +4,8 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.Grants;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.wire.Replicated;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Signal;
@@ -27,6 +29,9 @@ public interface Catalog {
 
   /** The index of the last entry that this run has seen mark it as down, or 0. */
   long lastMarkedDown();
+
+  /** The rights on a thing as it went, after an entry; nothing if this node does not know them. */
+  Optional<Grants> lastGrants(Securable thing, long goneAfter);
 
   /** The newest state that this node has heard of. It never goes back. */
   CatalogState state();

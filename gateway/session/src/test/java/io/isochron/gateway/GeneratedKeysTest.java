@@ -20,6 +20,17 @@ class GeneratedKeysTest extends GatewayTest {
   }
 
   @Test
+  void aPartThatBringsAKeyWhichWasDrawnBeforeTheWriteWasSharedIsRefused() throws SQLException {
+    for (String drawn : List.of(DRAWN, DRAWN.replace("UPSERT", "INSERT"))) {
+      var _ = begin();
+      part(one.run("ROLLBACK; BEGIN; " + drawn + "; SELECT write_id()"), 0).run(GIVEN);
+      assertThat(one.refuses(SqlState.NOT_SUPPORTED, "COMMIT").getMessage())
+          .contains("call write_id() first");
+      assertThat(one.run("TABLE #s")).isEmpty();
+    }
+  }
+
+  @Test
   void partsThatMeetInAGeneratedKeyAreRefusedWhicheverIsTheGreater() throws SQLException {
     for (int number : List.of(0, 2)) {
       String write = begin();

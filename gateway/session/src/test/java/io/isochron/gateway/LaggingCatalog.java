@@ -8,6 +8,8 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.Grants;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.wire.Replicated;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
@@ -124,6 +126,11 @@ final class LaggingCatalog implements Catalog {
   @Override
   public Boot boot() {
     return real.boot();
+  }
+
+  @Override
+  public Optional<Grants> lastGrants(Securable thing, long goneAfter) {
+    return real.lastGrants(thing, goneAfter);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.isochron.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.core.error.SqlState;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
@@ -18,6 +19,43 @@ class PastNamesTest extends GatewayTest {
     return one.commit(
         "CREATE TABLE %s (LIKE public.# INCLUDING ALL); INSERT INTO %1$s VALUES (1, 'twin', 99)"
             .formatted(name));
+  }
+
+  @Test
+  void aCheckAndAnOriginAreOfTheTableThatAQueryReadsAtThatDelta() throws SQLException {
+    long before = hideBehindAnother();
+    String check = one.run("CHECK TABLE #");
+    String origin = one.run("SELECT table_origin('#')");
+    one.run("DROP TABLE #");
+    assertThat(one.run("CHECK TABLE # AS OF DELTA " + before)).isEqualTo(check);
+    one.run("SET delta = " + before);
+    assertThat(one.run("CHECK TABLE #")).isEqualTo(check);
+    assertThat(one.run("SELECT table_origin('#')")).isEqualTo(origin);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE # SET n = 901", "TRUNCATE #", "UPSERT INTO # (id) VALUES (5)"})
+  void aTransactionDoesNotChangeAnotherTableThanItReadsByThatName(String change)
+      throws SQLException {
+    var _ = hideBehindAnother();
+    one.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE #");
+    two.run("DROP TABLE #_app.#");
+    one.refuses(SqlState.ROLLED_BACK, change);
+  }
+
+  @Test
+  void inAViewOneNameCanMeanAViewAndTheTableThatHadItBefore() throws SQLException {
+    one.run("ALTER TABLE # RENAME TO #_old");
+    one.run("CREATE VIEW # AS SELECT 1 AS n");
+    one.run(
+        "CREATE VIEW #_both AS SELECT (SELECT sum(n) FROM #) a, (SELECT sum(n) FROM # FOR SYSTEM_TIME AS OF DELTA %d) b"
+            .formatted(loaded));
+    assertThat(one.run("TABLE #_both")).isEqualTo("1,30");
+  }
+
+  private long hideBehindAnother() throws SQLException {
+    one.run("CREATE SCHEMA #_app; SET search_path = #_app, public");
+    return one.commit("CREATE TABLE # (id INT PRIMARY KEY, n INT); INSERT INTO # VALUES (1, 900)");
   }
 
   @Test

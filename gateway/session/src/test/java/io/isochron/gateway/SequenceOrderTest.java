@@ -21,6 +21,30 @@ class SequenceOrderTest extends GatewayTest {
     void run(Sql sql) throws SQLException;
   }
 
+  @Test
+  void upsertsOfDrawnKeysLeaveNoGap() throws Exception {
+    atOnce(
+        clients(),
+        sql -> {
+          for (int i = 0; i < 25; i++) {
+            sql.run("UPSERT INTO #n VALUES (nextval('#s'), 0)");
+          }
+        });
+    assertThat(one.run("SELECT count(*), max(id) FROM #n")).isEqualTo("100,100");
+  }
+
+  @Test
+  void anAlterationThatASavepointCanBringBackStillHoldsItsSequence() throws SQLException {
+    one.run("CREATE SEQUENCE #s; SELECT nextval('#s')");
+    one.run("BEGIN; ALTER SEQUENCE #s MAXVALUE 1000; SAVEPOINT p; DROP SEQUENCE #s");
+    two.run("SET lock_timeout = '50ms'");
+    two.refuses(SqlState.TABLE_BUSY, "SELECT nextval('#s')");
+    one.run("CREATE SEQUENCE #s");
+    two.refuses(SqlState.TABLE_BUSY, "SELECT nextval('#s')");
+    one.run("ROLLBACK TO p; COMMIT");
+    assertThat(two.run("SELECT nextval('#s')")).isEqualTo("2");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -43,7 +67,11 @@ class SequenceOrderTest extends GatewayTest {
   @ValueSource(
       strings = {
         "UPDATE #n SET n = nextval('#s') WHERE id = 1",
-        "INSERT INTO #n VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = nextval('#s')"
+        "INSERT INTO #n VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = nextval('#s')",
+        "INSERT INTO #n VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = (SELECT x FROM #v)",
+        "INSERT INTO #n VALUES (1, nextval('#s')) ON CONFLICT (id) DO UPDATE SET n = excluded.n",
+        "UPSERT INTO #n SELECT id, nextval('#s') FROM #n WHERE id = 1",
+        "UPSERT INTO #n VALUES (1, nextval('#s'))"
       })
   void aRowsNumberRisesWithEachDelta(String change) throws Exception {
     Map<Long, Long> byDelta = new ConcurrentSkipListMap<>();
@@ -101,7 +129,7 @@ class SequenceOrderTest extends GatewayTest {
 
   private List<Sql> clients() throws SQLException {
     one.run("CREATE SEQUENCE #s; CREATE TABLE #n (id INT PRIMARY KEY, n BIGINT)");
-    one.run("INSERT INTO #n VALUES (1, NULL)");
+    one.run("INSERT INTO #n VALUES (1, NULL); CREATE VIEW #v AS SELECT nextval('#s') AS x");
     return List.of(open(0, ""), open(1, ""), open(0, ""), open(1, ""));
   }
 

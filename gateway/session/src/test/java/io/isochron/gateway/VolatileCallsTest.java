@@ -4,13 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VolatileCallsTest extends GatewayTest {
   @Test
-  @ExpectedToFail(
-      value = "its rows are kept for a run of the subquery that reads them, not of their own",
-      withExceptions = AssertionError.class)
   void aCorrelatedWithQueryRunsOnceForEachOuterRowThoughADeeperSubqueryReadsIt()
       throws SQLException {
     String distinctDraws =

@@ -76,6 +76,44 @@ class WithheldRightsTest extends WithUsers {
     bob.refuses(SqlState.NOT_PERMITTED, "FETCH ALL c");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REVOKE SELECT ON # FROM #_staff|DROP VIEW #_v|DROP TABLE # PURGE",
+        "REVOKE SELECT ON #_v FROM #_staff|DROP VIEW #_v",
+        "DROP VIEW #_v|DROP TABLE # PURGE|REVOKE #_staff FROM #_bob"
+      })
+  void aDropDoesNotGiveAHeldCursorItsRightBack(String steps) throws SQLException {
+    one.run("CREATE ROLE #_staff; GRANT #_staff TO #_bob");
+    one.run("CREATE VIEW #_v AS SELECT id FROM #; GRANT SELECT ON #, #_v TO #_staff");
+    bob.run("DECLARE c CURSOR WITH HOLD FOR SELECT id FROM # JOIN #_v USING (id)");
+    for (String step : steps.split("\\|", -1)) {
+      two.run(step);
+    }
+    bob.refuses(SqlState.NOT_PERMITTED, "FETCH ALL c");
+  }
+
+  @Test
+  void aMemberUsesItsRolesConsumerWithoutTakingTheRole() throws SQLException {
+    one.run("CREATE ROLE #_staff; GRANT SELECT ON # TO #_staff, #_ann; GRANT #_staff TO #_bob");
+    bob.run("SET ROLE #_staff");
+    bob.run("CREATE CONSUMER #_c FOR TABLE #");
+    try {
+      bob.run("RESET ROLE");
+      ann.refuses(SqlState.NOT_PERMITTED, "PEEK CONSUMER #_c");
+      assertThat(bob.run("PEEK CONSUMER #_c")).isNotEmpty();
+      bob.run("DROP CONSUMER #_c");
+    } finally {
+      one.run("DROP CONSUMER IF EXISTS #_c");
+    }
+  }
+
+  @Test
+  void aTableIsDroppedOnCommitUnderAnyRole() throws SQLException {
+    one.run("BEGIN; CREATE TEMP TABLE #x (a INT) ON COMMIT DROP; SET LOCAL ROLE #_bob; COMMIT");
+    one.refuses(SqlState.UNDEFINED_TABLE, "TABLE #x");
+  }
+
   @Test
   void aHeldCursorOutlivesWhatItHasRead() throws SQLException {
     one.run("CREATE VIEW #_v AS SELECT id FROM #; GRANT SELECT ON #, #_v TO #_bob");

@@ -7,6 +7,8 @@ import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write in numbered parts outlives the connections and the gateways that work on it. */
@@ -14,6 +16,28 @@ class WritePartsTest extends GatewayTest {
   private String begin() throws SQLException {
     one.run("BEGIN");
     return one.run("SELECT write_id()");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE #c",
+        "DELETE FROM #c WHERE n = 1",
+        "DELETE FROM # WHERE id = 1",
+        "UPSERT INTO #c SELECT id, parent, n + 1 FROM #c",
+        "RESTORE TABLE #c TO DELTA %d",
+        "REVERT DELTA %2$d"
+      })
+  void aPartIsNotLostToAStatementThatFoundItsRowBeforeTheWriteWasShared(String own)
+      throws SQLException {
+    long empty =
+        one.commit(
+            "CREATE TABLE #c (id INT PRIMARY KEY, parent BIGINT REFERENCES # ON DELETE CASCADE, n INT) WITH (shards = 2)");
+    long filled = one.commit("INSERT INTO #c VALUES (1, 1, 1)");
+    part(one.run("BEGIN; " + own.formatted(empty, filled) + "; SELECT write_id()"), 0)
+        .run("UPSERT INTO #c VALUES (1, 2, 5), (3, 2, 5)");
+    one.refuses(SqlState.NOT_SUPPORTED, "COMMIT");
+    assertThat(one.run("TABLE #c")).isEqualTo("1,1,1");
   }
 
   @Test

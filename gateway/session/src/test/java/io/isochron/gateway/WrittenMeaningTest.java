@@ -10,10 +10,38 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Definitions and expressions mean what they do in PostgreSQL 18, and keep that meaning. */
 class WrittenMeaningTest extends GatewayTest {
+  @Test
+  void onlyTheStringsThatMeanInstantsAreShownWithOffsets() throws SQLException {
+    one.run(
+        """
+        SET timezone = 'Asia/Tokyo';
+        CREATE VIEW #v AS SELECT '2020-03-01' AS a, DATE '2020-03-01' AS b, TIMESTAMPTZ '2020-03-01' AS c,
+          CAST('{2020-03-01}' AS TIMESTAMPTZ[]) AS d, least(now(), '2020-03-01') AS e""");
+    one.run("SET timezone = 'UTC'");
+    one.run("CREATE VIEW #w AS " + one.run("SELECT pg_get_viewdef('#v'::regclass)"));
+    assertThat(one.run("TABLE #w")).isEqualTo(one.run("TABLE #v")).contains("02-29 15:00");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "nextval(CAST('#s' AS regclass))",
+        "nextval(('#s'))",
+        "nextval(('#s')::pg_catalog.regclass)",
+        "\"nextval\"('#s')"
+      })
+  void aDefinitionKeepsItsSequenceHoweverThatIsWritten(String call) throws SQLException {
+    one.run("CREATE SEQUENCE #s; CREATE SCHEMA #o; CREATE SEQUENCE #o.#s START 100");
+    one.run("CREATE VIEW #v AS SELECT " + call + " AS early, nextval('#s'::text) AS late");
+    one.run("CREATE TABLE #d (n BIGINT DEFAULT " + call + ")");
+    two.run("SET search_path = #o, public");
+    assertThat(two.run("TABLE #v")).isEqualTo("1,100");
+    assertThat(two.run("INSERT INTO #d DEFAULT VALUES RETURNING n")).isEqualTo("2");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -59,9 +87,6 @@ class WrittenMeaningTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a definition is shown as it was written, without its writer's time zone",
-      withExceptions = AssertionError.class)
   void aShownDefinitionKeepsItsInstantsInAnyTimeZone() throws SQLException {
     one.run("SET timezone = 'Asia/Tokyo'");
     one.run("CREATE TABLE #m (at TIMESTAMPTZ CONSTRAINT #k CHECK (at < '2020-03-01'))");

@@ -67,7 +67,8 @@ final class LateralRows implements RowCursor {
     matched = false;
     Rows arguments = batch.columnRange(width, batch.width());
     int perBatch = Rows.perBatch(batch.slice(row, row + 1).byteSize());
-    RowCursor found = run.openFor(right, Run.literals(plan.arguments(), arguments, row));
+    RowCursor found =
+        run.openFor(right, plan.arguments(), Run.literals(plan.arguments(), arguments, row));
     partners =
         Cursors.inTurn(
                 () -> {

@@ -30,8 +30,10 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,10 @@ final class Run extends Worker {
   private final Map<Expr.SessionCall, Vector> sessionValues;
   private final IdentityHashMap<Plan, Subquery> subqueries;
   private final List<Expr.Literal> outerValues;
+
+  /** The origin of each of those that an enclosing run has only passed on. */
+  private final IntFunction<Optional<Run>> passedOn;
+
   private final Map<Integer, Spool> workTables;
   private final @Nullable Trace trace;
   private final Slices slices;
@@ -83,11 +89,16 @@ final class Run extends Worker {
     sessionValues = new HashMap<>();
     subqueries = new IdentityHashMap<>(0);
     outerValues = List.of();
+    passedOn = _ -> Optional.empty();
     workTables = Map.of();
     slices = new Slices(true);
   }
 
-  private Run(Run parent, List<Expr.Literal> outerValues, Map<Integer, Spool> workTables) {
+  private Run(
+      Run parent,
+      List<Expr.Literal> outerValues,
+      IntFunction<Optional<Run>> passedOn,
+      Map<Integer, Spool> workTables) {
     super(parent.resources(), parent.memory(), parent.buffers());
     context = parent.context;
     trace = parent.trace;
@@ -96,6 +107,7 @@ final class Run extends Worker {
     sessionValues = parent.sessionValues;
     subqueries = parent.subqueries;
     this.outerValues = outerValues;
+    this.passedOn = passedOn;
     this.workTables = workTables;
   }
 
@@ -116,20 +128,35 @@ final class Run extends Worker {
     return new Statistics(
         plan -> {
           Step rows = Steps.of(plan);
-          return openFor(new Step("Sample", List.of(rows), it -> it.parts(rows)), outerValues);
+          return within(workTables)
+              .openOnce(new Step("Sample", List.of(rows), it -> it.parts(rows)));
         });
   }
 
   /** The rows of a subquery's step, for one row of its arguments. */
-  RowCursor openFor(Step step, List<Expr.Literal> arguments) {
-    return new Run(this, arguments, workTables).openOnce(step);
+  RowCursor openFor(Step step, List<Expr> arguments, List<Expr.Literal> values) {
+    IntFunction<Optional<Run>> origins =
+        index ->
+            arguments.get(index) instanceof Expr.Outer outer
+                ? Optional.of(originOf(outer.index()))
+                : Optional.empty();
+    return new Run(this, values, origins, workTables).openOnce(step);
+  }
+
+  /** The outermost run that has one of this one's outer values from the same row. */
+  Run originOf(int outerValue) {
+    return passedOn.apply(outerValue).orElse(this);
+  }
+
+  private Run within(Map<Integer, Spool> tables) {
+    return new Run(this, outerValues, index -> Optional.of(originOf(index)), tables);
   }
 
   /** The rows of a step for which a work table has these rows. */
   RowCursor openOver(Step step, int workTable, Spool rows) {
     Map<Integer, Spool> tables = new HashMap<>(workTables);
     tables.put(workTable, rows);
-    return new Run(this, outerValues, tables).openOnce(step);
+    return within(tables).openOnce(step);
   }
 
   private RowCursor openOnce(Step step) {
@@ -331,7 +358,7 @@ final class Run extends Worker {
       List<Expr.Literal> values = literals(expr.arguments(), arguments, row);
       Vector answer = subquery.answers.get(values);
       if (answer == null) {
-        answer = answer(subquery, values, expr.type());
+        answer = answer(subquery, expr.arguments(), values, expr.type());
         long bytes = answer.byteSize() + arguments.byteSize() / arguments.count();
         if (values.isEmpty()
             || subquery.answers.size() < KEPT_ANSWERS && bytes <= KEPT_ANSWER_BYTES) {
@@ -344,13 +371,14 @@ final class Run extends Worker {
     return out;
   }
 
-  private Vector answer(Subquery subquery, List<Expr.Literal> values, DataType type) {
+  private Vector answer(
+      Subquery subquery, List<Expr> arguments, List<Expr.Literal> values, DataType type) {
     IsochronException known = subquery.lastFailure.get(values);
     if (known != null) {
       throw known;
     }
     try {
-      return onlyValue(openFor(subquery.step, values), type);
+      return onlyValue(openFor(subquery.step, arguments, values), type);
     } catch (IsochronException e) {
       subquery.lastFailure.clear();
       subquery.lastFailure.put(values, e);

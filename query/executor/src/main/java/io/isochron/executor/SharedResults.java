@@ -18,8 +18,8 @@ final class SharedResults implements AutoCloseable {
   private Set<Plan> repeated;
   private final Map<Plan, Exchange> kept = new HashMap<>(0);
 
-  /** Rows, and the run that computed them. */
-  private record Drawn(Run run, Exchange rows) {}
+  /** Rows, and the runs that gave the outer values from which they were computed. */
+  private record Drawn(List<Run> origins, Exchange rows) {}
 
   private final Map<Integer, Drawn> drawn = new HashMap<>(0);
 
@@ -41,11 +41,12 @@ final class SharedResults implements AutoCloseable {
 
   private Exchange rowsOf(Plan.Once plan, Step input, Run run) {
     Drawn known = drawn.get(plan.id());
-    if (known != null && (!plan.isCorrelated() || known.run.equals(run))) {
+    List<Run> origins = plan.outer().stream().map(run::originOf).toList();
+    if (known != null && known.origins.equals(origins)) {
       return known.rows;
     }
     Exchange rows = Exchange.collect(run, run.parts(input));
-    drawn.put(plan.id(), new Drawn(run, rows));
+    drawn.put(plan.id(), new Drawn(origins, rows));
     if (known != null) {
       known.rows.close();
     }

@@ -9,7 +9,9 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.CatalogMethods.Proposal;
 import io.isochron.catalog.wire.CatalogMethods.Query;
@@ -225,6 +227,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   @Override
   public Boot boot() {
     return boot;
+  }
+
+  @Override
+  public Optional<Grants> lastGrants(Securable thing, long goneAfter) {
+    return follower.lastGrants().on(thing, goneAfter);
   }
 
   @Override

@@ -40,6 +40,7 @@ final class CatalogMirror {
   private final Scheduler scheduler;
   private final Signal changed = new Signal();
   private final Watermark reached = new Watermark();
+  private final LastGrants lastGrants = new LastGrants();
   private final Feed feed;
 
   /** Held while events are replayed. The lock on this is only ever held for a moment. */
@@ -80,6 +81,10 @@ final class CatalogMirror {
 
   long lastMarkedDown() {
     return lastMarkedDown;
+  }
+
+  LastGrants lastGrants() {
+    return lastGrants;
   }
 
   boolean isStopped() {
@@ -160,6 +165,7 @@ final class CatalogMirror {
     invariant(
         next.index() == event.index(),
         "an entry that changed the leader's state changes a follower's");
+    lastGrants.note(state, next);
     if (isUpIn(state) && !isUpIn(next)) {
       lastMarkedDown = event.index();
     }

@@ -116,7 +116,7 @@ final class Consumers {
 
   private static NamedConsumer own(Draft draft, Rights rights, String name) {
     NamedConsumer consumer = draft.before.consumer(name);
-    if (!rights.controls(consumer.user(), consumer.createdAt())) {
+    if (!rights.owns(consumer) || draft.entryFormat < 4 && !rights.user().equals(consumer.user())) {
       rights.requireSuperuser("change another user's consumer");
     }
     return consumer;

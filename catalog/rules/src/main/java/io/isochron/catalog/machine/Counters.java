@@ -107,11 +107,19 @@ final class Counters {
     return draft.sequences.counterOf(sequence);
   }
 
-  /** Whether an open write has given it another counter, which would miss what this one gives. */
+  /**
+   * Whether an open write has given it another counter, which would miss what this one gives. One
+   * that has dropped it may have done so before, and can go back there.
+   */
   private static boolean isBeingReplaced(Draft draft, Sequence sequence) {
     return draft.writes.values().stream()
-        .flatMap(it -> it.definitions().edits().sequences().values().stream())
-        .anyMatch(it -> it.id() == sequence.id() && it.counter() != sequence.counter());
+        .map(it -> it.definitions().edits())
+        .anyMatch(
+            edits ->
+                edits.droppedSequences().contains(sequence.name())
+                    || edits.sequences().values().stream()
+                        .filter(it -> it.id() == sequence.id() || it.name().equals(sequence.name()))
+                        .anyMatch(it -> it.counter() != sequence.counter()));
   }
 
   private static void put(Draft draft, Sequence sequence, long last, boolean isCalled) {

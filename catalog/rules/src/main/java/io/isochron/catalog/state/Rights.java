@@ -41,7 +41,11 @@ public final class Rights {
   }
 
   public boolean has(Right right, Securable thing) {
-    return superuser || user != null && state.access().on(thing).allow(roles(), right);
+    return has(right, state.access().on(thing));
+  }
+
+  public boolean has(Right right, Grants grants) {
+    return superuser || user != null && grants.allow(roles(), right);
   }
 
   /** Refuses, naming the statement that would give the right, unless the user has it. */
@@ -159,6 +163,15 @@ public final class Rights {
   /** Whether this is a superuser, or the very user who did something at that time. */
   public boolean controls(String doer, Instant doneAt) {
     return superuser || user != null && name.equals(doer) && doneAt.isAfter(user.createdAt());
+  }
+
+  /** Whether a consumer is the user's own, or that of one of their roles. */
+  public boolean owns(NamedConsumer consumer) {
+    User maker = state.access().users().get(consumer.user());
+    return superuser
+        || maker != null
+            && actsFor(maker.name())
+            && consumer.createdAt().isAfter(maker.createdAt());
   }
 
   /** Whether there is any table that the user may write. */

@@ -232,7 +232,7 @@ public final class Changes {
       SessionState session, CompiledPlan plan, Run run, TableWriter writer, Returned returned) {
     Planned.Change change = (Planned.Change) plan.planned();
     ChangeLayout layout = writer.layout(change.columns());
-    if (change.verb() != Statement.Verb.UPSERT && change.verb() != Statement.Verb.DELETE) {
+    if (!isBlind(change)) {
       writer.dependsOnRows();
     }
     if (change.verb() == Statement.Verb.MERGE) {
@@ -292,6 +292,15 @@ public final class Changes {
                 returned.add(rows.columnRange(width, rows.width()));
               }
             });
+  }
+
+  /** Whether a change does the same whatever rows its table has. */
+  private static boolean isBlind(Planned.Change change) {
+    return switch (change.verb()) {
+      case UPSERT -> !change.currentReads().containsKey(change.table().id());
+      case DELETE -> change.namedKeys() != null;
+      case INSERT, UPDATE, MERGE -> false;
+    };
   }
 
   /** Takes all the tables, or none. */

@@ -12,6 +12,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.schema.Constraint;
+import io.isochron.executor.plan.Plan;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.ReadRules;
@@ -21,8 +22,9 @@ import io.isochron.gateway.session.Transaction;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.pgwire.Result;
+import io.isochron.sql.Planned;
 import io.isochron.sql.Tables;
-import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.statement.Statement;
 import java.util.EnumSet;
 import java.util.List;
@@ -48,6 +50,7 @@ public final class LoneChange {
   private final Parameters parameters;
   private final Function<Tables, CompiledPlan> planner;
   private @Nullable AutocommitWrite write;
+  private Planned.@Nullable Change planned;
 
   /** As for {@link Changes#run}, of a statement outside a block that the client's Sync follows. */
   public LoneChange(
@@ -58,7 +61,12 @@ public final class LoneChange {
     this.session = session;
     this.statement = statement;
     this.parameters = parameters;
-    this.planner = planner;
+    this.planner =
+        tables -> {
+          CompiledPlan plan = planner.apply(tables);
+          planned = (Planned.Change) plan.planned();
+          return plan;
+        };
   }
 
   public Result run() {
@@ -90,7 +98,7 @@ public final class LoneChange {
         if (e.state() != SqlState.TABLE_BUSY && !mayBeMisled && !mayBeReplaced) {
           throw e;
         }
-        beginAgain(settings);
+        beginAgain(settings, e);
         passes = write == null || !write.neededLock();
       }
     }
@@ -151,7 +159,7 @@ public final class LoneChange {
               "other writes kept changing the rows that the statement reads for all of max_wait, and nothing was saved; run it after BEGIN",
               e);
         }
-        beginAgain(settings);
+        beginAgain(settings, e);
       } finally {
         letGo.run();
       }
@@ -201,24 +209,32 @@ public final class LoneChange {
     return statement.verb() == Statement.Verb.INSERT || statement.verb() == Statement.Verb.UPSERT;
   }
 
-  private void beginAgain(Settings settings) {
+  private void beginAgain(Settings settings, IsochronException cause) {
     session.transaction().release(settings);
     session.transaction().forgetSnapshot();
-    session.sequences().repeat(numbersOnlyOfferedRows());
+    // Other numbers could hide an error about the data, which is only being confirmed.
+    boolean confirms = cause.state().code().matches("2[23]...");
+    session.sequences().repeat(confirms || planned != null && numbersOnlyNewRows(planned));
   }
 
-  /** PostgreSQL computes the rows to insert before it waits for others, and updates after that. */
-  private boolean numbersOnlyOfferedRows() {
-    if (!mayOnlyAddKeys()) {
-      return false;
-    }
-    Tokens tokens = statement.source().tokens();
-    while (!tokens.atEnd() && !tokens.at("do", "update")) {
-      tokens.next();
-    }
-    while (!tokens.atEnd() && !tokens.at("default") && !tokens.peek().text().equals("nextval")) {
-      tokens.next();
-    }
-    return tokens.atEnd();
+  /** Whether no row that a change numbers can have been given a later number meanwhile. */
+  private static boolean numbersOnlyNewRows(Planned.Change change) {
+    return switch (change.verb()) {
+      case INSERT -> change.conflict() != Planned.Conflict.UPDATE || drawsKeys(change);
+      case UPSERT -> drawsKeys(change);
+      case UPDATE, DELETE, MERGE -> false;
+    };
+  }
+
+  private static boolean drawsKeys(Planned.Change change) {
+    return change.arbiters().equals(Planned.Arbiters.KEY)
+        && change.table().schema().keyColumns().stream()
+            .mapToInt(change.columns()::indexOf)
+            .anyMatch(
+                place ->
+                    place < 0
+                        || change.plan() instanceof Plan.Values values
+                            && values.rows().stream()
+                                .allMatch(row -> VolatileFunction.isCalledBy(row.get(place))));
   }
 }

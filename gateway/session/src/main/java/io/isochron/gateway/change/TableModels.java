@@ -180,7 +180,7 @@ final class TableModels {
   }
 
   private static Source copied(StoredExpression stored, Table model, DefinitionTexts texts) {
-    return new Source(texts.expression(stored, model), 0, ZoneId.of(stored.zone()));
+    return new Source(texts.renamed(stored, model), 0, ZoneId.of(stored.zone()));
   }
 
   private static List<String> names(List<Integer> ids, Table model) {

@@ -54,7 +54,7 @@ final class TableWriter {
   private final ChangeStream stream;
   private final TableAccess committed;
 
-  /** The keys that this statement has inserted, or has deleted ahead of partial rows. */
+  /** The keys that this statement has claimed, or has deleted ahead of partial rows. */
   private final KeySet keys;
 
   private final Hold keyMemory;
@@ -64,8 +64,11 @@ final class TableWriter {
   private @Nullable StagedRows staged;
   private @Nullable AbsenceCheck absence;
   private @Nullable KeyMoves moves;
+  private @Nullable NewKeys inserted;
 
-  /** Stands in for {@link #keys} where a sequence gives them, so that there may be any number. */
+  /**
+   * Stands in for {@link #inserted} where a sequence gives them, so that there may be any number.
+   */
   private @Nullable NumberRuns drawn;
 
   private long rows;
@@ -80,10 +83,7 @@ final class TableWriter {
   /** Takes the table. The caller must end with {@link #finish} or {@link #fail}. */
   TableWriter(SessionState session, TableName name, CatalogState fresh) {
     this(
-        session,
-        ReadRules.latest(fresh, session.searchPath(), name),
-        fresh,
-        session.transaction().snapshot());
+        session, ReadRules.toChange(session, fresh, name), fresh, session.transaction().snapshot());
   }
 
   /** For a write that is open. */
@@ -231,6 +231,10 @@ final class TableWriter {
       return;
     }
     rows += changes.rows();
+    if (session.sequences().hasDrawn()) {
+      // Whoever commits these keys first may have drawn later numbers.
+      session.transaction().lookedUp(table(), changes.keys());
+    }
     if (!layout.isPartial()) {
       send(changes, locator);
     } else if (needsFinalRows()) {
@@ -365,9 +369,15 @@ final class TableWriter {
 
   /** What notes the key of a row, and says whether it is new to this statement. */
   private IntPredicate note(BytesVector offered) {
-
-    int[] numbers = keys.number(offered);
-    return row -> keys.add(numbers[row]);
+    if (inserted == null) {
+      inserted =
+          new NewKeys(
+              session.cluster().queryMemoryBytes(),
+              session.memory().hold("the keys of a statement"),
+              session.cluster().reports()::lease);
+    }
+    int repeated = inserted.add(offered);
+    return row -> row < repeated;
   }
 
   /** The same for keys from a default. Even a sequence may repeat, since anyone can set it back. */
@@ -477,6 +487,7 @@ final class TableWriter {
 
   /** Sends whole rows, and deletes of rows that are known to exist. */
   void add(Batch changes) {
+    dependsOnRows();
     rows += changes.rows();
     send(changes);
   }
@@ -509,6 +520,7 @@ final class TableWriter {
   }
 
   void requireUnchanged() {
+    dependsOnRows();
     overlay.requireUnshared(table());
     if (overlay.mayHaveChanged(table().id())) {
       throw SqlState.NOT_SUPPORTED.error(
@@ -546,6 +558,9 @@ final class TableWriter {
   private void letGo() {
     keyMemory.close();
     rowMemory.close();
+    if (inserted != null) {
+      inserted.close();
+    }
     if (absence != null) {
       absence.close();
     }
@@ -600,6 +615,10 @@ final class TableWriter {
     }
     if (absence != null) {
       absence.finish();
+    }
+    byte[] repeated = inserted == null ? null : inserted.finish(session.cancellation()::check);
+    if (repeated != null) {
+      throw duplicate(repeated);
     }
     if (patches != null) {
       patches.finish();

@@ -68,7 +68,9 @@ public final class TemporaryTables {
     }
     if (!dropped.isEmpty()) {
       Statement.DropTable drop = new Statement.DropTable(dropped, false, true, false);
-      session.definitions().run(() -> Definitions.drop(session, drop), false);
+      var _ =
+          session.tidyTemporary(
+              () -> session.definitions().run(() -> Definitions.drop(session, drop), false));
     }
     if (hasRows) {
       var _ =

@@ -9,6 +9,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.SearchPath;
 import io.isochron.gateway.session.NamedTables;
 import io.isochron.gateway.session.SessionState;
@@ -30,6 +31,7 @@ public final class Truncation {
             session.fresh(),
             state -> tablesOf(session, state, statement),
             ids -> session.transaction().lock(ids, session.settings()));
+    statement.tables().forEach(name -> ReadRules.toChange(session, locked, name));
     List<Integer> tables = tablesOf(session, locked, statement);
     for (int id : tables) {
       TableName name = SearchPath.qualified(locked, locked.nameOf(Securable.table(id)));

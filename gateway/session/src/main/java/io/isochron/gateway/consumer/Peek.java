@@ -90,7 +90,7 @@ public final class Peek {
   }
 
   private void requireReadable(NamedConsumer consumer) {
-    if (!rights.controls(consumer.user(), consumer.createdAt())) {
+    if (!rights.owns(consumer)) {
       rights.requireSuperuser("read as another user's consumer");
     }
     if (consumer.isOfCluster()) {

@@ -209,7 +209,7 @@ record CatalogRows(CatalogObjects objects) {
                 indexOf(it, objects),
                 table.places(rule.columns()),
                 rule instanceof Constraint.Check check
-                    ? "(" + texts().expression(check.condition(), it.table()) + ")"
+                    ? "(" + texts().condition(check.condition(), it.table()) + ")"
                     : null));
     if (rule instanceof Constraint.ForeignKey key) {
       long parent = CatalogObjects.tableOid(key.parent());

@@ -17,9 +17,7 @@ final class ConsumerRows {
   static Stream<List<@Nullable Object>> of(CatalogState state, Rights rights) {
     return state.consumers().values().stream()
         .filter(
-            it ->
-                rights.controls(it.user(), it.createdAt())
-                    || !it.isOfCluster() && !seenTables(state, rights, it).isEmpty())
+            it -> rights.owns(it) || !it.isOfCluster() && !seenTables(state, rights, it).isEmpty())
         .map(
             it ->
                 Cells.row(

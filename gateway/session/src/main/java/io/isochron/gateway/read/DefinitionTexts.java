@@ -26,7 +26,9 @@ public record DefinitionTexts(CatalogObjects objects) {
   public @Nullable String defaultOf(Table table, Column column) {
     ComputedDefault computed = table.schema().defaults().get(column.id());
     if (computed != null) {
-      return computed.isIdentity() ? null : expression(computed.expression(), table);
+      return computed.isIdentity()
+          ? null
+          : renamed(StoredExpressions.withOffsets(computed.expression(), column), table);
     }
     String value = column.defaultValue();
     DataType type = column.type();
@@ -45,8 +47,12 @@ public record DefinitionTexts(CatalogObjects objects) {
     return "'" + text.replace("'", "''") + "'";
   }
 
+  public String condition(StoredExpression stored, Table table) {
+    return renamed(StoredExpressions.withOffsets(stored, table.schema()), table);
+  }
+
   /** With today's names of its columns and sequences. */
-  public String expression(StoredExpression stored, Table table) {
+  public String renamed(StoredExpression stored, Table table) {
     Map<String, String> renamed = new HashMap<>();
     stored.columns().forEach((name, id) -> renamed.put(name, table.schema().column(id).name()));
     renamed.entrySet().removeIf(it -> it.getKey().equals(it.getValue()));
@@ -59,7 +65,7 @@ public record DefinitionTexts(CatalogObjects objects) {
                 Optional.ofNullable(renamed.get(name.text()))
                     .filter(_ -> isColumn.test(name.start()))
                     .map(Statement::identifier));
-    return Renaming.ofRegclasses(
+    return Renaming.ofSequences(
         Renaming.ofTypes(
             text,
             name ->
@@ -94,7 +100,7 @@ public record DefinitionTexts(CatalogObjects objects) {
   }
 
   @Nullable String predicate(CatalogRelation.OfIndex index) {
-    return index.where() != null ? "(" + expression(index.where(), index.table()) + ")" : null;
+    return index.where() != null ? "(" + condition(index.where(), index.table()) + ")" : null;
   }
 
   String constraint(Table table, Constraint rule) {
@@ -104,7 +110,7 @@ public record DefinitionTexts(CatalogObjects objects) {
           case Constraint.PrimaryKey _ -> "PRIMARY KEY " + columns;
           case Constraint.Unique _ ->
               "UNIQUE " + (nullsAreEqual(rule) ? "NULLS NOT DISTINCT " : "") + columns;
-          case Constraint.Check check -> "CHECK (" + expression(check.condition(), table) + ")";
+          case Constraint.Check check -> "CHECK (" + condition(check.condition(), table) + ")";
           case Constraint.ForeignKey key -> "FOREIGN KEY " + columns + references(key);
         };
     String timing =

@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -253,13 +254,18 @@ public final class Queries {
     if (statement.delta() != null || session.fixedDelta() != null) {
       snapshot.forQuery().fetchForPast();
     }
-    String name = tableUnder(session.searchPath().find(snapshot.state(), statement.table()));
+    long delta = statement.delta() == null ? snapshot.delta() : snapshot.deltaOf(statement.delta());
+    Predicate<String> isOwn = it -> statement.delta() == null && snapshot.readsAltered(it);
+    String found = session.searchPath().findAt(snapshot.state(), statement.table(), delta, isOwn);
+    String name =
+        !isOwn.test(found) && snapshot.state().table(found, delta).isPresent()
+            ? found
+            : tableUnder(found);
     if (statement.delta() == null && snapshot.readsAltered(name) || snapshot.changesEngines(name)) {
       throw CatalogView.uncommitted(
           "CHECK TABLE compares the engines, but \"%s\" has changes of this transaction"
               .formatted(name));
     }
-    long delta = statement.delta() == null ? snapshot.delta() : snapshot.deltaOf(statement.delta());
     Table table = snapshot.stored(name, delta);
     snapshot.requireReadable(table);
     if (statement.delta() == null) {

@@ -5,6 +5,7 @@ import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.statement.TableName;
 import java.util.Comparator;
 import java.util.List;
@@ -37,6 +38,22 @@ public final class ReadRules {
       throw isView(name);
     }
     return table(state, stored, state.lastDelta());
+  }
+
+  /** The table that a change names. Its transaction's reads must mean the same by that name. */
+  public static Table toChange(SessionState session, CatalogState state, TableName name) {
+    SearchPath path = session.searchPath();
+    Table table = latest(state, path, name);
+    Long delta = session.transaction().snapshot();
+    if (delta != null
+        && !table
+            .name()
+            .equals(path.findAt(state, name, delta, session.definitions().known()::alters))) {
+      throw SqlState.ROLLED_BACK.error(
+          "\"%s\" was another table at this transaction's delta %d; retry the transaction"
+              .formatted(name, delta));
+    }
+    return table;
   }
 
   /**

@@ -31,6 +31,7 @@ import io.isochron.sql.lex.Lexer;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.statement.Statements;
+import io.isochron.sql.statement.TableName;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -236,12 +237,15 @@ final class SessionCalls {
   private String origin(String name) {
     CatalogState state = snapshot.committed();
     Tokens tokens = new Tokens(new Lexer(name, 0));
-    Table table = ReadRules.latest(state, session.searchPath(), Statements.tableName(tokens));
+    TableName written = Statements.tableName(tokens);
     tokens.expect(Token.Kind.END);
     Long delta = session.settings().delta();
-    if (delta != null) {
-      table = state.table(table.name(), delta).orElseThrow(() -> ReadRules.undefined(name));
-    }
+    Table table =
+        delta == null
+            ? ReadRules.latest(state, session.searchPath(), written)
+            : state
+                .table(session.searchPath().findAt(state, written, delta, _ -> false), delta)
+                .orElseThrow(() -> ReadRules.undefined(name));
     if (!snapshot.rights().sees(table)) {
       snapshot.rights().require(Right.SELECT, table);
     }

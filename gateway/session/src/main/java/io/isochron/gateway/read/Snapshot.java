@@ -7,6 +7,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
@@ -432,7 +433,13 @@ public final class Snapshot implements Tables {
    */
   private boolean meansView(Reference reference, String name) {
     var holder = holder(reference);
-    return holder == null ? !meansTable(reference, name) : holder.views().containsKey(name);
+    if (holder == null) {
+      return !meansTable(reference, name);
+    } else if (!holder.views().containsKey(name)) {
+      return false;
+    }
+    Long at = reference.isLatest() ? null : pastDelta(reference);
+    return at == null || state().table(name, at).isEmpty();
   }
 
   /** Whether a table had a name at the delta that is read, or at any if that is not known yet. */
@@ -557,6 +564,8 @@ public final class Snapshot implements Tables {
           (read, name) -> {
             if (!unlessGone || !isGone(now, read, name)) {
               requireKept(now, read, name);
+            } else if (!now.rights(readerIn(now, read)).has(Right.SELECT, lastGrants(read.thing))) {
+              throw dropped(name.orElse(""));
             }
           });
       checked = now.access();
@@ -566,6 +575,20 @@ public final class Snapshot implements Tables {
   /** The same for rows that have been saved, which outlive the things that they came from. */
   public void requireNoRightRevoked() {
     requireRightsKept(true);
+  }
+
+  /** Where it is not known who had rights at the end, only the owner counts. */
+  private Grants lastGrants(Securable gone) {
+    return session
+        .cluster()
+        .catalog()
+        .lastGrants(gone, state().index())
+        .orElseGet(() -> new Grants(state().access().on(gone).owner(), Map.of()));
+  }
+
+  private static IsochronException dropped(String name) {
+    return SqlState.NOT_PERMITTED.error(
+        "permission denied; \"%s\" has been dropped, and its rights with it".formatted(name));
   }
 
   private static boolean isGone(CatalogState now, Read read, Optional<String> name) {
@@ -579,9 +602,7 @@ public final class Snapshot implements Tables {
         && name.isPresent()
         && !rights.isSuperuser()
         && isGone(now, read, name)) {
-      throw SqlState.NOT_PERMITTED.error(
-          "permission denied; \"%s\" has been dropped, and its rights with it"
-              .formatted(name.get()));
+      throw dropped(name.get());
     }
     rights.require(Right.SELECT, read.thing);
   }

@@ -8,6 +8,7 @@ import io.isochron.core.schema.Column;
 import io.isochron.sql.Planned;
 import io.isochron.sql.Planner;
 import io.isochron.sql.Tables;
+import io.isochron.sql.bind.TimeOffsets;
 import io.isochron.sql.lex.Renaming;
 import io.isochron.sql.statement.Source;
 import io.isochron.sql.statement.Statement;
@@ -31,8 +32,7 @@ record ViewText(CatalogObjects objects, Tables tables, View view) {
     changed.entrySet().removeIf(it -> !hasChanged(it.getKey(), it.getValue()));
     String query =
         Renaming.ofRelations(
-            Renaming.ofTypes(ViewStrings.queryOf(view, objects.state()), this::type),
-            name -> relation(name, changed.keySet()));
+            Renaming.ofTypes(withOffsets(), this::type), name -> relation(name, changed.keySet()));
     if (changed.isEmpty() && namesItsColumns()) {
       return " " + query + ";";
     }
@@ -113,19 +113,29 @@ record ViewText(CatalogObjects objects, Tables tables, View view) {
   /** Whether the query gives the view's names, and no list after CREATE VIEW did. */
   private boolean namesItsColumns() {
     try {
-      TableName name = SearchPath.qualified(objects.state(), view.name());
-      Planned plan =
-          Planner.plan(
-              new Statement.Query(new Source("TABLE " + name.quoted(), 0)),
-              List.of(),
-              ZoneOffset.UTC,
-              this::withoutOwnNames);
-      return ((Planned.Select) plan)
-          .names()
-          .equals(view.columns().stream().map(Column::name).toList());
+      return plan().names().equals(view.columns().stream().map(Column::name).toList());
     } catch (IsochronException unreadable) {
       return false; // To name them again is right either way.
     }
+  }
+
+  private String withOffsets() {
+    String query = ViewStrings.queryOf(view, objects.state());
+    try {
+      return view.zone() == null ? query : TimeOffsets.addTo(query, view.zone(), 0, this::plan);
+    } catch (IsochronException unreadable) {
+      return query; // It has no meaning to keep.
+    }
+  }
+
+  private Planned.Select plan() {
+    TableName name = SearchPath.qualified(objects.state(), view.name());
+    return (Planned.Select)
+        Planner.plan(
+            new Statement.Query(new Source("TABLE " + name.quoted(), 0)),
+            List.of(),
+            ZoneOffset.UTC,
+            this::withoutOwnNames);
   }
 
   private Tables.Relation withoutOwnNames(Tables.Reference reference) {

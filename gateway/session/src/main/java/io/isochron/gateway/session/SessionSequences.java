@@ -123,6 +123,11 @@ public final class SessionSequences {
                 () -> SqlState.UNAVAILABLE.error("lastval is not yet defined in this session")));
   }
 
+  /** Whether a {@link #repeatable} statement has been given a number. */
+  public boolean hasDrawn() {
+    return !drawn.isEmpty();
+  }
+
   /** Runs a statement that may {@link #repeat}. */
   public <T> T repeatable(Supplier<T> statement) {
     drawn.clear();

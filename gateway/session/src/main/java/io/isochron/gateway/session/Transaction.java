@@ -511,7 +511,8 @@ public final class Transaction {
     return unlocked != null;
   }
 
-  void lookedUp(Table table, BytesVector keys) {
+  /** A statement without the lock runs again if others change these rows first. */
+  public void lookedUp(Table table, BytesVector keys) {
     if (unlocked != null) {
       unlocked.hasRead(table, keys);
     }

@@ -69,7 +69,7 @@ public final class Exprs {
         throw SqlState.INVALID_DATETIME.error(
             "a view of format 1 has a time without an offset, and did not store the zone that it was meant in; its owner can run CREATE OR REPLACE VIEW in that zone");
       }
-      return instant(text, type, ZoneId.of(zone));
+      return ReadInstants.note(text, instant(text, type, ZoneId.of(zone)));
     }
     if (operand instanceof Expr.Untyped(Expr text, _, _)) {
       Expr typed =

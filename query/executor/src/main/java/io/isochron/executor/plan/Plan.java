@@ -124,10 +124,10 @@ public sealed interface Plan {
   /**
    * Rows that are computed once for all the plans with this id.
    *
-   * @param isCorrelated whether that is for each run of the subquery that has them, and not for the
-   *     statement
+   * @param outer the indexes of the {@link Expr.Outer} values that it reads. It runs again whenever
+   *     one of them comes from another row.
    */
-  record Once(int id, boolean isCorrelated, Plan input) implements Plan {
+  record Once(int id, List<Integer> outer, Plan input) implements Plan {
     @Override
     public List<DataType> types() {
       return input.types();

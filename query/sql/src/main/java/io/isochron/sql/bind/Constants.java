@@ -8,6 +8,7 @@ import io.isochron.executor.function.Casts;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.ReadInstants;
 import io.isochron.executor.plan.Types;
 import io.isochron.pgvalues.ValueFormats;
 import io.isochron.sql.lex.Token;
@@ -29,7 +30,7 @@ final class Constants {
   static Expr of(Token token, Binding binding) {
     return switch (token.kind()) {
       case NUMBER -> number(token.text());
-      case STRING -> binding.string(token.text());
+      case STRING -> ReadInstants.place(binding.string(token.text()), token.text(), token.start());
       case PARAMETER -> binding.parameters().use(token.parameterIndex());
       default ->
           switch (token.text()) {

@@ -110,9 +110,12 @@ final class QueryBinder {
   private Relation limited(Relation rows, Ending ending, Scope outer) {
     Expr offset = count(ending.offset(), "OFFSET", outer);
     Expr count = count(ending.count(), "LIMIT", outer);
-    return offset == null && count == null
-        ? rows
-        : rows.withNode(new Node.Limit(rows.node(), offset, count));
+    if (offset == null && count == null) {
+      return rows;
+    }
+    Relation input =
+        offset == null ? rows : workspace.volatility().beforeOffset(rows, offset, count);
+    return input.withNode(new Node.Limit(input.node(), offset, count));
   }
 
   private Relation unordered(SqlNode query, Scope outer) {

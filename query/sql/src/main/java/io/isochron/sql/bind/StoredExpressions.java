@@ -13,6 +13,7 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.sql.Tables;
 import io.isochron.sql.VolatileFunction;
+import io.isochron.sql.lex.RelationStrings;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.lex.UserTypes;
@@ -21,7 +22,6 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -129,10 +129,33 @@ public final class StoredExpressions {
     String text =
         replaced(
             stored.text(),
-            sequenceNames(stored.text()),
+            sequenceNames(stored.text()).stream()
+                .filter(it -> stored.sequences().containsKey(it.text()))
+                .toList(),
             it -> "'" + VolatileFunction.BY_ID + stored.sequences().get(it.text()) + "'");
     return Constants.assign(
         bind(text, rows(List.of(), binding), "DEFAULT expressions", binding), column);
+  }
+
+  /** A condition whose text means the same in any time zone. */
+  public static StoredExpression withOffsets(StoredExpression stored, Schema schema) {
+    List<DataType> types =
+        stored.columns().values().stream().map(id -> schema.column(id).type()).toList();
+    return withOffsets(stored, () -> condition(stored, types));
+  }
+
+  /** The same for a default. */
+  public static StoredExpression withOffsets(StoredExpression stored, Column column) {
+    return withOffsets(stored, () -> value(stored, column));
+  }
+
+  private static StoredExpression withOffsets(StoredExpression stored, Runnable binding) {
+    return new StoredExpression(
+        TimeOffsets.addTo(stored.text(), stored.zone(), OPENING.length(), binding),
+        stored.zone(),
+        stored.columns(),
+        stored.sequences(),
+        stored.types());
   }
 
   /** Tells the offsets in a condition's text at which it names a column of its table. */
@@ -201,15 +224,7 @@ public final class StoredExpressions {
 
   /** The literals that are the argument of a {@code nextval}. */
   private static List<Token> sequenceNames(String text) {
-    List<Token> names = new ArrayList<>();
-    for (Tokens tokens = new Source(text, 0).tokens(); !tokens.atEnd(); tokens.next()) {
-      if (tokens.at("nextval", "(")
-          && tokens.peek(2).kind() == Token.Kind.STRING
-          && tokens.peek(3).isAny(Set.of(")", "::"))) {
-        names.add(tokens.peek(2));
-      }
-    }
-    return names;
+    return RelationStrings.in(text).givenTo("nextval");
   }
 
   private static String replaced(String text, List<Token> tokens, Function<Token, String> by) {

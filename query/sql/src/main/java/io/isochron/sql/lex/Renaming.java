@@ -2,6 +2,7 @@ package io.isochron.sql.lex;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -15,8 +16,6 @@ public final class Renaming {
   private static final Set<String> AFTER_FROM =
       Keywords.of(
           "where group having window order limit offset fetch union intersect except select values");
-
-  private static final Set<String> OF_SEQUENCES = Keywords.of("nextval currval setval");
 
   /** The clause that a level of parentheses is in. */
   private enum Clause {
@@ -49,23 +48,40 @@ public final class Renaming {
    * Replaces the strings that name relations: as a {@code regclass}, or for a sequence's function.
    */
   public static String ofRegclasses(String text, Function<String, Optional<String>> relation) {
+    return ofRegclasses(text, RelationStrings.in(text).all(), relation);
+  }
+
+  private static String ofRegclasses(
+      String text, Collection<Token> names, Function<String, Optional<String>> relation) {
     Renaming it = new Renaming(text);
-    for (int argument = -1; !it.tokens.atEnd(); ) {
-      if (it.tokens.peek().isAny(OF_SEQUENCES) && it.tokens.peek(1).is("(")) {
-        argument = it.tokens.peek(2).start();
-      }
+    while (!it.tokens.atEnd()) {
       Token token = it.tokens.next();
-      boolean isCast = it.tokens.at("::");
-      boolean namesRelation =
-          it.tokens.at("::", "regclass")
-              || it.tokens.at("::", "pg_catalog", ".", "regclass")
-              || token.start() == argument && (isCast || it.tokens.at(")") || it.tokens.at(","));
+      boolean isCast = it.tokens.at("::") || it.tokens.at("as");
       it.write(
           token,
-          token.kind() == Token.Kind.STRING && namesRelation
+          names.contains(token)
               ? relation
                   .apply(token.text())
                   .map(name -> "'" + name.replace("'", "''") + (isCast ? "'" : "'::regclass"))
+              : Optional.empty());
+    }
+    return it.out.toString().strip();
+  }
+
+  /** Replaces the strings that name a default's sequences. */
+  public static String ofSequences(String text, Function<String, Optional<String>> sequence) {
+    return ofRegclasses(text, RelationStrings.in(text).givenTo("nextval"), sequence);
+  }
+
+  /** Replaces the contents of some strings. */
+  public static String ofStrings(String text, Function<Token, Optional<String>> contents) {
+    Renaming it = new Renaming(text);
+    while (!it.tokens.atEnd()) {
+      Token token = it.tokens.next();
+      it.write(
+          token,
+          token.kind() == Token.Kind.STRING
+              ? contents.apply(token).map(string -> "'" + string.replace("'", "''") + "'")
               : Optional.empty());
     }
     return it.out.toString().strip();

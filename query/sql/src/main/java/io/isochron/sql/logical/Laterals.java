@@ -85,7 +85,7 @@ public final class Laterals {
     }
     if (right instanceof Node.Extend extend
         && conditions.isEmpty()
-        && (kind == JoinKind.INNER || hasOneRow(extend))) {
+        && (kind == JoinKind.INNER && !drawsInSubquery(extend) || hasOneRow(extend))) {
       Node joined = asJoin(extend.input(), conditions);
       return joined == null ? null : new Node.Extend(joined, extend.definitions());
     }
@@ -107,6 +107,11 @@ public final class Laterals {
     return kind == JoinKind.INNER
         ? Node.filter(new Node.Join(kind, left, rest, List.of()), lifted)
         : new Node.Join(kind, left, rest, lifted);
+  }
+
+  /** Such a subquery may read a WITH query, which is to run once for each row of the left. */
+  private static boolean drawsInSubquery(Node node) {
+    return Volatility.affects(Nodes.expressions(node).stream().filter(Nodes::hasSubquery).toList());
   }
 
   private boolean drawsForEachRow(Node node) {

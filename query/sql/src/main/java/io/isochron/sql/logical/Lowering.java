@@ -129,7 +129,12 @@ final class Lowering {
       }
       case Node.Once it -> {
         Plan rows = project(it.input(), List.copyOf(it.columns()));
-        yield new Lowered(new Plan.Once(it.id(), it.isCorrelated(), rows), it.columns());
+        List<Integer> read =
+            Nodes.outerColumns(it, List.of()).stream()
+                .filter(outer::contains)
+                .map(outer::indexOf)
+                .toList();
+        yield new Lowered(new Plan.Once(it.id(), read, rows), it.columns());
       }
       case Node.Lateral it -> {
         Lowered input = lower(it.input(), below).narrow(below);
@@ -249,7 +254,15 @@ final class Lowering {
   private Lowered combine(Node.Combine combine, BitSet needed) {
     int[] kept =
         combine.all() && combine.operator() == Plan.SetOperator.UNION
-            ? positions(combine.columns(), needed)
+            ? IntStream.range(0, combine.columns().size())
+                .filter(
+                    i ->
+                        needed.get(combine.columns().get(i).index())
+                            || Volatility.affects(
+                                List.of(
+                                    combine.left().values().get(i),
+                                    combine.right().values().get(i))))
+                .toArray()
             : IntStream.range(0, combine.columns().size()).toArray();
     Plan plan =
         new Plan.SetOperation(

@@ -1,6 +1,7 @@
 package io.isochron.sql.logical;
 
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.sql.VolatileFunction;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps each call of a {@link VolatileFunction} running as often as it would in PostgreSQL. */
 public record Volatility(Workspace workspace) {
@@ -73,6 +76,36 @@ public record Volatility(Workspace workspace) {
   public Relation fenced(Relation relation) {
     Relation rows = workspace.materialize(relation);
     return rows.withNode(Node.fence(rows.node()));
+  }
+
+  /** A relation whose calls are made also for the rows that an OFFSET skips, but for no later. */
+  public Relation beforeOffset(Relation relation, Expr offset, @Nullable Expr count) {
+    if (!affects(relation.values())
+        || count != null
+            && Stream.of(offset, count)
+                .anyMatch(it -> VolatileFunction.isCalledBy(it) || Nodes.hasSubquery(it))) {
+      return relation;
+    }
+    Node rows =
+        count == null
+            ? relation.node()
+            : new Node.Limit(
+                relation.node(),
+                null,
+                Functions.call(
+                    "+",
+                    addend(new Expr.Coalesce(List.of(offset, Expr.Literal.of(DataType.BIGINT, 0)))),
+                    addend(count)));
+    Relation drawn = workspace.materialize(relation.withNode(rows), VolatileFunction::isCalledBy);
+    return drawn.withNode(Node.fence(drawn.node()));
+  }
+
+  /** A number of rows that is neither negative nor so large that a sum could overflow. */
+  private static Expr addend(Expr rows) {
+    return Functions.call(
+        "greatest",
+        Functions.call("least", rows, Expr.Literal.of(DataType.BIGINT, Long.MAX_VALUE / 2)),
+        Expr.Literal.of(DataType.BIGINT, 0));
   }
 
   /** What a function makes of some operands, each computed once however often it is used. */

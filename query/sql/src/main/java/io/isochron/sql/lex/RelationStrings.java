@@ -1,0 +1,90 @@
+package io.isochron.sql.lex;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * The strings in SQL text that are constants of the type {@code regclass}: by a cast, or as the
+ * first argument of a sequence's function.
+ */
+public final class RelationStrings {
+  private static final Set<String> OF_SEQUENCES = Keywords.of("nextval currval setval");
+
+  private final List<Token> tokens = new ArrayList<>();
+
+  /** Each with the function whose first argument it is, or else with an empty name. */
+  private final Map<Token, String> found = new LinkedHashMap<>();
+
+  private RelationStrings() {}
+
+  public static RelationStrings in(String text) {
+    RelationStrings it = new RelationStrings();
+    for (Tokens rest = new Tokens(new Lexer(text, 0)); !rest.atEnd(); ) {
+      it.tokens.add(rest.next());
+    }
+    for (int i = 0; i < it.tokens.size(); i++) {
+      if (it.tokens.get(i).kind() == Token.Kind.STRING) {
+        it.look(i);
+      }
+    }
+    return it;
+  }
+
+  Set<Token> all() {
+    return found.keySet();
+  }
+
+  /** Those that a function takes, and the strings that it takes cast to any type, in order. */
+  public List<Token> givenTo(String function) {
+    return IntStream.range(0, tokens.size())
+        .filter(
+            i ->
+                function.equals(found.get(tokens.get(i)))
+                    || name(i - 2).equals(function) && is(i - 1, "(") && is(i + 1, "::"))
+        .mapToObj(tokens::get)
+        .filter(it -> it.kind() == Token.Kind.STRING)
+        .toList();
+  }
+
+  /** Goes outwards from a string, through its parentheses and its casts to {@code regclass}. */
+  private void look(int string) {
+    int before = string - 1;
+    int after = string + 1;
+    boolean isCast = false;
+    while (true) {
+      int type = is(after + 2, ".") ? after + 3 : after + 1;
+      boolean toRegclass = name(type).equals("regclass");
+      if (is(after, "::") && toRegclass) {
+        isCast = true;
+        after = type + 1;
+      } else if (is(after, "as") && toRegclass && is(before - 1, "cast")) {
+        isCast = true;
+        before -= 2;
+        after = type + 2;
+      } else if (is(before, "(") && is(after, ")") && name(before - 1).isEmpty()) {
+        before--;
+        after++;
+      } else {
+        break;
+      }
+    }
+    String function = is(before, "(") && (is(after, ")") || is(after, ",")) ? name(before - 1) : "";
+    if (isCast || OF_SEQUENCES.contains(function)) {
+      found.put(tokens.get(string), function);
+    }
+  }
+
+  private boolean is(int place, String wordOrSymbol) {
+    return place >= 0 && place < tokens.size() && tokens.get(place).is(wordOrSymbol);
+  }
+
+  private String name(int place) {
+    return place >= 0 && place < tokens.size() && tokens.get(place).isName()
+        ? tokens.get(place).text()
+        : "";
+  }
+}
