@@ -6,6 +6,6 @@
 
 **Fix.** A delete whose key has such a value, and which has real values outside it, is compared with the table. `ingest` stops if those are not its key's row's, but exactly one other's.
 
-**Cost.** A query, and perhaps a statement, for each delete of a real key with a zero under `REPLICA IDENTITY FULL`.
+**Cost.** A query, and perhaps a statement, for each delete of a real key with a zero under `REPLICA IDENTITY FULL`. That needs `SELECT` on the table.
 
 **Test.** `FeedsTest.aKeyThatDebeziumMadeUpDeletesNoRowAndARealZeroDoes`.

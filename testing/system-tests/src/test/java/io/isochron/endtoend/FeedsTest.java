@@ -98,6 +98,16 @@ class FeedsTest extends OnCluster {
     return Run.of(folder, cluster.folder().toString(), words(line));
   }
 
+  private Run runAs(String name, String line) throws Exception {
+    ProcessBuilder asUser = Run.builder(folder, cluster.folder().toString(), words(line));
+    asUser.command().subList(asUser.command().indexOf("--dir"), asUser.command().size()).clear();
+    String port = String.valueOf(cluster.connection().gateways().getFirst().port());
+    asUser
+        .environment()
+        .putAll(Map.of("PGHOST", "127.0.0.1", "PGPORT", port, "PGUSER", name, "PGPASSWORD", "x"));
+    return Run.of(asUser);
+  }
+
   private Process start(String line) throws IOException {
     ProcessBuilder builder = Run.builder(folder, cluster.folder().toString(), words(line));
     started.add(
@@ -301,13 +311,7 @@ class FeedsTest extends OnCluster {
         "ingest %s --from kafka:/%1$s --once --interval 1min --format %s%s"
             .formatted(
                 name, format, format.equals("csv") ? " --columns id,code,note,parent,sys_op" : "");
-    ProcessBuilder asUser = Run.builder(folder, cluster.folder().toString(), words(ingest));
-    asUser.command().subList(asUser.command().indexOf("--dir"), asUser.command().size()).clear();
-    String port = String.valueOf(cluster.connection().gateways().getFirst().port());
-    asUser
-        .environment()
-        .putAll(Map.of("PGHOST", "127.0.0.1", "PGPORT", port, "PGUSER", name, "PGPASSWORD", "x"));
-    Run.of(asUser).succeeded();
+    runAs(name, ingest).succeeded();
     assertThat(first.rows("SELECT user_name FROM sys.deltas ORDER BY delta DESC LIMIT 1"))
         .containsExactly(name);
     for (String query :
@@ -495,6 +499,25 @@ class FeedsTest extends OnCluster {
     assertThat(run("ingest indexed --from kafka:/indexed --format debezium --once").failed())
         .contains("offset 7", "USING INDEX");
     assertThat(first.rows("SELECT id FROM indexed ORDER BY id")).containsExactly("0", "1");
+  }
+
+  @Test
+  void aUserWhoMayOnlyWriteKeepsLargeValuesThroughUpdates() throws Exception {
+    first.run(
+        "CREATE TABLE unread (id INT PRIMARY KEY, body TEXT)",
+        "CREATE USER unread PASSWORD 'x'",
+        "GRANT INSERT, UPDATE, DELETE ON unread TO unread");
+    produce(
+        "unread",
+        0,
+        List.of(
+            EVENT.formatted("c", "after", 1, "\"x\"", 0),
+            EVENT.formatted("u", "after", 1, UNLOGGED, 1),
+            EVENT.formatted("d", "before", 0, "\"x\"", 2)));
+    assertThat(
+            runAs("unread", "ingest unread --from kafka:/unread --format debezium --once").failed())
+        .contains("offset 2", "grant this user SELECT");
+    assertThat(first.rows("TABLE unread")).containsExactly("1,x");
   }
 
   @Test

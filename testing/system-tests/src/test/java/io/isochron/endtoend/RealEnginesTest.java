@@ -261,6 +261,26 @@ class RealEnginesTest extends OnCluster {
   }
 
   @Test
+  void keysOfEveryKindSurviveAndTarantoolsFunctionLeavesOutAnArray() throws SQLException {
+    long delta =
+        first.commit(
+            """
+            CREATE TABLE keyed (a INT[], n INT, c CHAR(3), d DECIMAL(30,2), e DECIMAL(4,1), t TIME, b BOOLEAN, u UUID,
+              y BYTEA, s SMALLINT, z TIMESTAMPTZ, day DATE, PRIMARY KEY (a, n, c, d, e, t, b, u, y, s, z, day))
+            """
+                + IN_THEM,
+            "INSERT INTO keyed VALUES ('{1,2}', 7, 'a', -1e20, -0.5, '24:00', true, gen_random_uuid(), '\\x00', -1, now(), '0044-03-15 BC')");
+    assertThat(rowsOfEach("SELECT n, c FROM keyed")).containsExactly("7,a  ");
+    new OwnUsers(postgres, clickHouse, tarantool)
+        .awaitRowsIn("tarantool", List.of("null,7"), "keyed", delta, "a", "n");
+    first.run(
+        "ALTER TABLE keyed ALTER c TYPE TEXT, ALTER e TYPE DECIMAL(18,1)",
+        "INSERT INTO keyed SELECT a, g, c, d, e, t, b, u, y, s, z, day FROM keyed, generate_series(8, 400) g");
+    assertThat(rowsOfEach("SELECT n, c FROM keyed ORDER BY n")).hasSize(394);
+    assertThat(cluster.logFile("clickhouse-1")).content().doesNotContain("key and sys_key differ");
+  }
+
+  @Test
   void tablesWhoseNamesPostgresCutsAlikeHaveFunctionsOfTheirOwn() throws SQLException {
     String schema = "s".repeat(62);
     first.run("CREATE SCHEMA " + schema);

@@ -173,6 +173,20 @@ final class DeltaWriter {
   /** Null if the table's rows are as the lines assume. Of several lines, it may name another. */
   private @Nullable BadRecord unfitAmong(WireConnection connection, List<Line> run)
       throws SQLException {
+    if (run.stream().allMatch(it -> it.doubtfulKey() == null && it.unlogged() == null)) {
+      return null;
+    }
+    if (!table.isReadable(connection)) {
+      // An update can lack its row only after a gap in the offsets, which stops it by itself.
+      return run.stream()
+          .filter(it -> it.doubtfulKey() != null || it.unlogged() != null && it.keyChange() != null)
+          .findFirst()
+          .map(
+              it ->
+                  unfit(
+                      it, "it has to be compared with the table's rows, so grant this user SELECT"))
+          .orElse(null);
+    }
     for (Line line : run) {
       DoubtfulKey key = line.doubtfulKey();
       if (key != null && key.isAnotherRows(connection, table)) {

@@ -52,6 +52,13 @@ record TargetTable(
         .formatted(sqlName, Sql.identifiers(key), String.join(", ", keys));
   }
 
+  boolean isReadable(WireConnection connection) throws SQLException {
+    return connection
+        .run("SELECT has_table_privilege(" + Sql.literal(sqlName) + ", 'SELECT')")
+        .getFirst()
+        .equals("t");
+  }
+
   /** Whether its name still means this table, with these columns and keys. */
   boolean isCurrent(WireConnection connection) throws SQLException {
     return equals(describe(connection, sqlName));
