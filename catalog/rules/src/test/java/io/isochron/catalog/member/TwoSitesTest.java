@@ -298,4 +298,12 @@ class TwoSitesTest extends OnTwoCatalogs {
                     state.lastDelta(), state.stampedAt(), primary.clock.plusSeconds(11), random))
         .isEqualTo(taken + 10_000_000);
   }
+
+  @Test
+  void noCommandOpensAWriteOnAStandby() {
+    assertRefused(
+        SqlState.READ_ONLY,
+        () -> standby.attempt(new Command.HoldTables(User.ADMIN, List.of(1))).accepted());
+  }
+
 }
