@@ -1,5 +1,7 @@
 package io.isochron.gateway;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import io.isochron.catalog.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.machine.Integrity;
@@ -39,6 +41,20 @@ abstract class GatewayTest {
     sender.run("SET write_part = " + number + "; SET write = '" + write + "'");
     return sender;
   }
+
+  /** Has {@link #two} run statements just before the entry of the next definition by {@link #one}. */
+  void overtakeNextDefinitionBy(String other) {
+    LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
+    catalog.intercept(
+        command -> {
+          if (command instanceof Command.Define) {
+            catalog.behave();
+            assertThatNoException().isThrownBy(() -> two.run(other));
+          }
+          return command;
+        });
+  }
+
 
   /** Waits until a query gives no row. */
   void awaitNone(String query) throws SQLException, InterruptedException {

@@ -222,21 +222,29 @@ class TableIdentityTest extends WithUsers {
       String definition, String whereItWent) throws SQLException {
     one.run("CREATE TABLE #_b (name TEXT)");
     String last = "" + one.commit("INSERT INTO #_b VALUES ('#')");
-    LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
-    catalog.intercept(
-        command -> {
-          if (command instanceof Command.Define) {
-            catalog.behave();
-            assertThatNoException()
-                .isThrownBy(
-                    () ->
-                        two.run(
-                            "ALTER TABLE # RENAME TO #_c; ALTER TABLE #_b RENAME TO #; ALTER TABLE #_c RENAME TO #_b"));
-          }
-          return command;
-        });
+    overtakeNextDefinitionBy("ALTER TABLE # RENAME TO #_c; ALTER TABLE #_b RENAME TO #; ALTER TABLE #_c RENAME TO #_b");
     one.run(definition.replace("$last", last));
     assertThat(two.run("SELECT count(*) FROM #_b")).isEqualTo("2");
     assertThat(two.run(whereItWent.replace("$last", last))).isEqualTo(table);
   }
+
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET (retain_history = '1 delta')", "TRUNCATE HISTORY BEFORE DELTA $last"})
+  void aDefinitionThatADropOvertakesSparesTheDroppedTablesHistory(String change) throws SQLException {
+    String last = "" + one.commit("DELETE FROM #");
+    overtakeNextDefinitionBy("DROP TABLE #");
+    one.refuses(SqlState.UNDEFINED_TABLE, "ALTER TABLE # " + change.replace("$last", last));
+    assertThat(two.run("SELECT sum(n) FROM #" + asOf(loaded))).isEqualTo("30");
+  }
+
+  @Test
+  void anOldDeltaPassesOverADroppedSchemaThatTheReaderCouldNotUse() throws SQLException {
+    long made =
+        one.commit("CREATE SCHEMA #_s; CREATE TABLE #_s.# (id INT); GRANT SELECT ON #, #_s.# TO #_ann");
+    one.run("DROP SCHEMA #_s CASCADE");
+    ann.run("SET search_path = #_s, public");
+    assertThat(ann.run("SELECT count(*) FROM #" + asOf(made))).isEqualTo("2");
+  }
+
 }

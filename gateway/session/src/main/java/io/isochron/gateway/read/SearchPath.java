@@ -147,7 +147,7 @@ public record SearchPath(
 
   private Optional<String> schemaAt(
       CatalogState state, String name, long delta, Predicate<String> isOwn) {
-    for (String schema : searched(it -> mayUse(state, it) || state.access().isDropped(it))) {
+    for (String schema : searched(it -> mayUse(state, it) || mayHaveUsed(state, it))) {
       String stored = Namespace.storedName(schema, name);
       boolean found;
       if (Namespace.isTemporary(stored) || isOwn.test(stored)) {
@@ -164,6 +164,13 @@ public record SearchPath(
       }
     }
     return Optional.empty();
+  }
+
+  /** Whether a schema has been dropped, and no rights of it are kept that exclude the user. */
+  private boolean mayHaveUsed(CatalogState state, String schema) {
+    return state.access().isDropped(schema)
+        && state.access().findSchemaWithRights(schema).stream()
+            .allMatch(it -> state.rights(user).has(Right.USAGE, it));
   }
 
   /** The types that a definition's names mean. */

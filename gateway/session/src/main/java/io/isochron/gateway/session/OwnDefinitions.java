@@ -275,7 +275,7 @@ public final class OwnDefinitions {
     } else {
       Runnable takeBack = write.branch().savepoint();
       define.run();
-      if (locksRenamedTable(write)) {
+      if (locksOvertakenTable(write)) {
         takeBack.run();
         throw new NamedTables.Outdated();
       }
@@ -284,10 +284,9 @@ public final class OwnDefinitions {
   }
 
   /**
-   * Whether a table that the running statement has defined something on has another name than when
-   * it was found. A definition that takes no table holds the name only from its entry on.
+   * Whether a table that the running statement has defined something on has been renamed or dropped since it was found. A definition that takes no table holds the name only from its entry on.
    */
-  private boolean locksRenamedTable(Write write) {
+  private boolean locksOvertakenTable(Write write) {
     CatalogState then = resolvedOn;
     if (!running || then == null || !named.isOutdated(then)) {
       return false;
@@ -297,7 +296,11 @@ public final class OwnDefinitions {
         .filter(lock -> lock.kind() == NameLock.Kind.RELATION)
         .flatMap(lock -> now.tableIds().getOrDefault(lock.name(), List.of()).stream())
         .flatMap(id -> Stream.ofNullable(now.tables().get(id)))
-        .anyMatch(it -> !it.name().equals(then.tables().getOrDefault(it.id(), it).name()));
+        .anyMatch(it -> hasLostName(then.tables().getOrDefault(it.id(), it), it));
+  }
+
+  private static boolean hasLostName(Table found, Table now) {
+    return !now.name().equals(found.name()) || now.droppedAt() != found.droppedAt();
   }
 
   /** Runs an action once the transaction has committed, with an index of the catalog after that. */

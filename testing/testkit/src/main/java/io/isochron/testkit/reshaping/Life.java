@@ -1,5 +1,7 @@
 package io.isochron.testkit.reshaping;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -11,6 +13,9 @@ final class Life {
   /** Its name from each delta on; empty once it is dropped. */
   final NavigableMap<Long, String> names = new TreeMap<>();
 
+  /** Also those that it had only within a delta. */
+  final Set<String> everNamed = new HashSet<>();
+
   private final NavigableMap<Long, Map<Integer, Long>> rows = new TreeMap<>();
 
   /** The highest delta before which its history has been truncated. */
@@ -19,7 +24,7 @@ final class Life {
   boolean hasRetention;
   boolean isPurged;
 
-  /** Whether it had been dropped when a name that it once had was purged. */
+  /** Whether it is purged, or had been dropped when a name that it once had was purged. */
   boolean mayBePurged;
 
   String nameAt(long delta) {

@@ -52,6 +52,7 @@ final class Lives {
   private void call(Life table, String name) {
     require(named(name, now).isEmpty(), "two tables have one name", name);
     table.names.put(now, name);
+    table.everNamed.add(name);
   }
 
   void drop(String name) {
@@ -67,7 +68,7 @@ final class Lives {
       drop(name);
     }
     all.stream()
-        .filter(it -> it.nameAt(now).isEmpty() && it.names.containsValue(name))
+        .filter(it -> it.nameAt(now).isEmpty() && it.everNamed.contains(name))
         .forEach(it -> it.mayBePurged = true);
   }
 
