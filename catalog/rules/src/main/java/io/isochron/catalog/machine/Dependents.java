@@ -1,5 +1,8 @@
 package io.isochron.catalog.machine;
 
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.View;
+import java.util.function.IntPredicate;
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConstraintChange;
@@ -16,47 +19,98 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps foreign keys and sequences from naming what is gone. It looks at what a definition has
- * left, and so covers every way of dropping something.
+ * Keeps views, foreign keys and sequences from naming what is gone. It looks at what is left,
+ * and so covers every way of dropping something: a statement, a restore, and a standby's replay.
  */
 final class Dependents {
+  private enum Mode {
+    RESTRICT,
+    CASCADE,
+    /** No statement has dropped anything, so nothing can be refused and no delta taken. */
+    LOST
+  }
+
   private Dependents() {}
 
   /** Drops what the command has left without its table, column or key, or else refuses it. */
   static void follow(Draft draft, Command.Definition command) {
-    if (draft.entryFormat < 3) {
-      return;
-    }
-    boolean cascade = cascades(command);
     for (Table table : draft.tables.values()) {
       for (Constraint.ForeignKey key : table.schema().constraints(Constraint.ForeignKey.class)) {
         requireSameLife(table, draft.tables.get(key.parent()));
       }
-      for (Constraint.ForeignKey key : orphanedKeys(draft, table)) {
-        if (!cascade) {
-          throw SqlState.DEPENDED_ON.error(
-              "cannot drop what constraint %s on table %s depends on; drop that constraint first, or add CASCADE"
-                  .formatted(key.name(), table.name()));
-        }
-        Constraints.change(
-            draft,
-            new Command.ChangeConstraints(
-                table.id(), new ConstraintChange.Drop(key.name(), false)));
-      }
     }
-    orphanedSequences(draft).forEach(sequence -> SequenceRules.drop(draft, sequence, cascade));
+    drop(
+        draft,
+        id -> command instanceof Command.DropTable drop && drop.table() == id,
+        cascades(command) ? Mode.CASCADE : Mode.RESTRICT);
     requireNoSequenceNamed(draft, command);
   }
 
+  /** Drops whatever names a table that has gone with no statement. */
+  static void followLoss(Draft draft) {
+    drop(draft, draft.state()::isPurged, Mode.LOST);
+    List<String> missing =
+        draft.views.values().stream()
+            .flatMap(it -> it.views().keySet().stream())
+            .filter(it -> !draft.views.containsKey(it))
+            .toList();
+    Views.drop(draft, new Command.DropViews(missing, true));
+  }
+
+  private static void drop(Draft draft, IntPredicate isGone, Mode mode) {
+    for (View view : draft.views.values()) {
+      for (int id : view.allTables().filter(isGone::test).limit(1).toList()) {
+        if (mode == Mode.RESTRICT) {
+          throw Views.dependedOn("table \"" + draft.before.nameOf(Securable.table(id)) + '"', view);
+        }
+        Views.drop(draft, new Command.DropViews(List.of(view.name()), true));
+      }
+    }
+    for (Table table : draft.tables.values()) {
+      orphanedKeys(draft, table).forEach(key -> dropKey(draft, draft.table(table.id()), key, mode));
+    }
+    for (Sequence sequence : orphanedSequences(draft)) {
+      if (mode == Mode.LOST && draft.tables.values().stream().anyMatch(it -> uses(it, sequence))) {
+        SequenceRules.put(draft, sequence.withOwner(null));
+      } else {
+        SequenceRules.drop(draft, sequence, mode != Mode.RESTRICT);
+      }
+    }
+  }
+
+  private static void dropKey(Draft draft, Table table, Constraint.ForeignKey key, Mode mode) {
+    switch (mode) {
+      case RESTRICT ->
+          throw SqlState.DEPENDED_ON.error(
+              "cannot drop what constraint %s on table %s depends on; drop that constraint first, or add CASCADE"
+                  .formatted(key.name(), table.name()));
+      case CASCADE ->
+          Constraints.change(
+              draft,
+              new Command.ChangeConstraints(table.id(), new ConstraintChange.Drop(key.name(), false)));
+      case LOST -> {
+        Table.Columns last = table.schemas().getLast();
+        Schema schema =
+            last.schema().withConstraints(last.schema().constraints().stream().filter(it -> !it.equals(key)).toList());
+        draft.put(table.withColumns(last.withSchema(last.since(), schema)).changedBy(table.lastDelta()));
+      }
+    }
+  }
+
+  private static boolean uses(Table table, Sequence sequence) {
+    return table.droppedAt() == 0
+        && table.schema().defaults().values().stream().anyMatch(it -> it.uses(sequence.id()));
+  }
+
   /** The foreign keys of a living table that have nothing to refer to. */
-  static List<Constraint.ForeignKey> orphanedKeys(Draft draft, Table table) {
+  private static List<Constraint.ForeignKey> orphanedKeys(Draft draft, Table table) {
     return table.schema().constraints(Constraint.ForeignKey.class).stream()
         .filter(key -> table.droppedAt() == 0 && !hasParent(draft, key))
         .toList();
   }
 
   /** The sequences whose columns are gone. */
-  static List<Sequence> orphanedSequences(Draft draft) {
+  private static List<Sequence> orphanedSequences(Draft draft) {
     return draft.sequences.byName().values().stream()
         .filter(it -> it.ownedBy() != null && !exists(draft, it.ownedBy()))
         .toList();

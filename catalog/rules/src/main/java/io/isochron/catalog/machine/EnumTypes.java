@@ -1,5 +1,6 @@
 package io.isochron.catalog.machine;
 
+import io.isochron.catalog.state.View;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.catalog.Command;
@@ -58,6 +59,7 @@ final class EnumTypes {
           redefine(draft, name, name, with(draft.before.type(name).definition().labels(), add));
       case TypeChange.Rename(String to) -> {
         requireFree(draft, to);
+        requireNoView(draft, name);
         redefine(draft, name, to, draft.before.type(name).definition().labels());
       }
       case TypeChange.SetOwner(String user) ->
@@ -73,7 +75,17 @@ final class EnumTypes {
               "cannot drop type %s because a column of table %s depends on it; drop that column first, or add CASCADE"
                   .formatted(name, table.name()));
         }
+        requireNoView(draft, name);
         draft.types = draft.types.minus(name);
+      }
+    }
+  }
+
+  private static void requireNoView(Draft draft, String type) {
+    for (View view : draft.views.values()) {
+      if (view.types().contains(type)) {
+        throw SqlState.DEPENDED_ON.error(
+            "view \"%s\" names the type %s; drop that view first".formatted(view.name(), type));
       }
     }
   }

@@ -139,6 +139,7 @@ public final class Integrity {
     needs("view", name, "table", view.pastTables().stream().noneMatch(state::isPurged));
     needs("view", name, "view", state.views().keySet().containsAll(view.views().keySet()));
     needs("view", name, "sequence", view.sequences().values().stream().allMatch(this::isSequence));
+    needs("view", name, "type", state.types().keySet().containsAll(view.types()));
     needs("view", name, "tag", state.tags().keySet().containsAll(view.tags().keySet()));
   }
 

@@ -208,6 +208,7 @@ public final class NameLocks {
       add(RELATION, view.name(), EXCLUSIVE);
       view.allTables().forEach(id -> add(RELATION, after.nameOf(Securable.table(id)), USE));
       view.views().keySet().forEach(name -> add(RELATION, name, USE));
+      view.types().forEach(name -> add(RELATION, name, USE));
       view.sequences().values().stream()
           .flatMap(id -> after.sequences().find(id).stream())
           .forEach(sequence -> add(RELATION, sequence.name(), USE));

@@ -52,41 +52,12 @@ final class Repairs {
   }
 
   private static void drop(Draft draft) {
-    for (View view : draft.views.values()) {
-      if (!draft.tables.keySet().containsAll(view.tables().values())
-          || view.pastTables().stream().anyMatch(id -> draft.state().isPurged(id))
-          || !draft.views.keySet().containsAll(view.views().keySet())) {
-        Views.drop(draft, new Command.DropViews(List.of(view.name()), true));
-      }
-    }
-    draft.tables.values().forEach(table -> dropKeys(draft, table));
-    for (Sequence sequence : Dependents.orphanedSequences(draft)) {
-      if (draft.tables.values().stream().anyMatch(table -> uses(table, sequence))) {
-        SequenceRules.put(draft, sequence.withOwner(null));
-      } else {
-        SequenceRules.drop(draft, sequence, true);
-      }
-    }
+    Dependents.followLoss(draft);
     Set<Securable> things = Integrity.things(draft.state());
     draft.access.grants().keySet().stream()
         .filter(it -> !things.contains(it))
         .forEach(it -> Ownership.forget(draft, it));
     Comments.forgetGone(draft);
-  }
-
-  private static void dropKeys(Draft draft, Table table) {
-    List<Constraint> kept = new ArrayList<>(table.schema().constraints());
-    if (kept.removeAll(Dependents.orphanedKeys(draft, table))) {
-      Table.Columns last = table.schemas().getLast();
-      Schema schema = table.schema().withConstraints(List.copyOf(kept));
-      draft.put(
-          table.withColumns(last.withSchema(last.since(), schema)).changedBy(table.lastDelta()));
-    }
-  }
-
-  private static boolean uses(Table table, Sequence sequence) {
-    return table.droppedAt() == 0
-        && table.schema().defaults().values().stream().anyMatch(it -> it.uses(sequence.id()));
   }
 
   /** A standby leaves the ids to its primary, whose upgrade it replays. */

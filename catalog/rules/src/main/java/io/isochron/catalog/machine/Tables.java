@@ -167,6 +167,7 @@ final class Tables {
       draft.put(table.droppedBy(draft.nextDelta()));
     }
     draft.makeDelta(draft.index, drop.label(), drop.user(), List.of(table.name()), 0, null);
+    Dependents.follow(draft, drop);
   }
 
   static void release(Draft draft, Command.Release release) {

@@ -59,6 +59,7 @@ final class Views {
                 .anyMatch(
                     read ->
                         !beginsWith(read, create.planned().getOrDefault(read.name(), List.of())))
+            || !draft.types.keySet().containsAll(view.types())
             || view.tags().entrySet().stream()
                 .anyMatch(tag -> draft.before.tag(tag.getKey()).delta() != tag.getValue())
             || view.tables().values().stream()
@@ -88,7 +89,7 @@ final class Views {
                 schemas,
                 view.homes(),
                 view.materialized(),
-                view.sequences()));
+                view.sequences(), view.types()));
     if (draft.views.values().stream().mapToLong(Views::bytes).sum() > MAX_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "all views together can take at most %d MB; drop some first".formatted(MAX_BYTES >> 20));
@@ -121,7 +122,7 @@ final class Views {
             + view.tables().size()
             + view.views().size()
             + view.tags().size()
-            + view.sequences().size()
+            + view.sequences().size() + view.types().size()
             + view.schemas().values().stream().mapToLong(it -> it.columns().size()).sum();
     long ids = view.pastTables().size() + view.used().values().stream().mapToLong(List::size).sum();
     return view.query().length() + Integer.BYTES * ids + NAME_BYTES * names;
@@ -154,18 +155,12 @@ final class Views {
   }
 
   /**
-   * Refuses a command on a table or a tag that would clash with a view or break one, or drops that
+   * Refuses a command on a name, a column or a tag that would clash with a view or break one, or drops that
    * view.
    */
   static void makeWayFor(Draft draft, Command command) {
     if (command instanceof Command.CreateTable create && draft.views.containsKey(create.name())) {
       throw taken(create.name());
-    }
-    if (command instanceof Command.DropTable drop) {
-      for (View view : readers(draft, drop.table())) {
-        dropDependent(
-            draft, "table \"" + draft.table(drop.table()).name() + '"', view, drop.cascade());
-      }
     }
     if (command instanceof Command.DropTag drop) {
       for (View view : draft.views.values()) {
@@ -224,7 +219,7 @@ final class Views {
     return SqlState.DUPLICATE_TABLE.error("relation \"%s\" already exists".formatted(name));
   }
 
-  private static IsochronException dependedOn(String what, View view) {
+  static IsochronException dependedOn(String what, View view) {
     return SqlState.DEPENDED_ON.error(
         "cannot drop %s because view \"%s\" depends on it; drop that view first, or add CASCADE"
             .formatted(what, view.name()));

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param homes the schema of each name that its query leaves bare, unless that is {@code public}
  * @param materialized whether engine nodes keep its groups
  * @param sequences the id of each that its query names in a string, by that string
+ * @param types those that its query names
  */
 public record View(
     int id,
@@ -44,7 +45,8 @@ public record View(
     @Since(3) Map<Integer, Schema> schemas,
     @Since(3) Map<String, String> homes,
     @Since(3) boolean materialized,
-    @Since(4) Map<String, Integer> sequences) {
+    @Since(4) Map<String, Integer> sequences,
+    @Since(4) List<String> types) {
   /** A view over tables as they were at {@code madeAt}. */
   public View(
       int id,
@@ -72,8 +74,7 @@ public record View(
         tags,
         Map.of(),
         Map.of(),
-        false,
-        Map.of());
+        false, Map.of(), List.of());
   }
 
   public View withId(int other) {
@@ -91,8 +92,7 @@ public record View(
         tags,
         schemas,
         homes,
-        materialized,
-        sequences);
+        materialized, sequences, types);
   }
 
   /** Whether its query names a column of a table, whatever either is called now. */
@@ -152,7 +152,6 @@ public record View(
         tags,
         meant,
         homes,
-        materialized,
-        sequences);
+        materialized, sequences, types);
   }
 }

@@ -1,5 +1,6 @@
 package io.isochron.catalog.machine;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.ColumnChange;
@@ -119,4 +120,15 @@ class RepairsTest {
     alone(new Command.ChangeType("z", new TypeChange.Drop()));
     assertThat(script.table(kept).column("c").type()).isEqualTo(used);
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "the id is also in the columns of past deltas, which a standby's stream cannot change",
+      withExceptions = AssertionError.class)
+  void theUpgradeGivesTwoTypesIdsOfTheirOwn() {
+    revive(type("a"), new Command.ChangeType("a", new TypeChange.Drop()), type("b"));
+    script.submit(new Command.Upgrade(4));
+    assertThat(Integrity.flaws(script.state())).isEmpty();
+  }
+
 }

@@ -215,7 +215,7 @@ class SoundBranchesTest {
           Map.of(),
           Map.of(),
           false,
-          sequences.isEmpty() || script.format < 4 ? Map.of() : Map.of("n", any(sequences).id()));
+          sequences.isEmpty() || script.format < 4 ? Map.of() : Map.of("n", any(sequences).id()), List.of());
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.isochron.gateway.change;
 
+import io.isochron.catalog.state.View;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Command;
@@ -84,7 +85,7 @@ public final class SchemaDefinitions {
   static List<Command.Definition> dropsOf(
       CatalogState state, Predicate<String> isInside, String user) {
     List<Command.Definition> commands = new ArrayList<>();
-    List<String> views = state.views().keySet().stream().filter(isInside).toList();
+    List<String> views = state.views().values().stream().filter(it -> isInside.test(it.name()) || it.types().stream().anyMatch(isInside)).map(View::name).toList();
     if (!views.isEmpty()) {
       commands.add(new Command.DropViews(views, true));
     }

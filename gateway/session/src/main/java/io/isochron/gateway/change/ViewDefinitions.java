@@ -69,6 +69,7 @@ public final class ViewDefinitions {
     Map<String, String> homes = new TreeMap<>();
     Map<String, String> found = new TreeMap<>();
     Set<Integer> pastTables = new TreeSet<>();
+    Set<String> types = new TreeSet<>();
     query
         .resolved()
         .forEach(
@@ -95,7 +96,9 @@ public final class ViewDefinitions {
               } else if (relation instanceof Tables.View view
                   && snapshot.state().views().containsKey(view.name())) {
                 views.put(view.name(), view.columns().size());
-              }
+ } else if (relation instanceof Tables.Type && snapshot.state().formatVersion() >= 4) {
+ types.add(relation.name());
+ }
             });
     Map<String, Integer> sequences = new TreeMap<>();
     ViewStrings.note(
@@ -122,8 +125,7 @@ public final class ViewDefinitions {
             tags,
             Map.of(),
             homes,
-            materialized,
-            sequences);
+            materialized, sequences, List.copyOf(types));
     Map<String, List<Column>> planned = new TreeMap<>();
     views
         .keySet()
