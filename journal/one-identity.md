@@ -9,6 +9,7 @@ to join the two. Tags, retention, purges, snapshot checks, foreign keys, `REVERT
 
 A `Table` is a **generation** of storage. A `LogicalTable` is what users call a table: all its generations, under one `LogicalTable.Id` for life.
 That is the first generation's number in a type of its own, which consumers and `table_origin()` had stored all along.
+A plain `int` always names a generation. `ArchitectureTest` lets nothing else follow the links between generations, and nothing outside the catalog turn one kind of id into the other.
 
 | Question | Answered by |
 | --- | --- |
@@ -19,6 +20,13 @@ That is the first generation's number in a type of its own, which consumers and 
 | May a definition name an earlier generation? | No. It gets 40001, and the gateway resolves the name again |
 
 `Generations` looks at what a definition has changed, and not at its kind, so a new command cannot forget the earlier deltas.
+`Integrity` refuses a commit after which the copies would differ, and the upgrade ends the differences that format 3 left.
+
+## How it is tested
+
+`ReshapingTest` and the fault test's `reshaping` case run the same clients, and replay their commits on a model that knows no generations.
+On commit e2aff47f 38 of 40 seeds fail: with an update lost across a rebuild, a statement that reaches a renamed table, two views of one id, and a temporary table that takes another's `ON COMMIT`.
+`DamagedCatalogTest` opens folders and a backup that this commit damaged.
 
 ## Why it is derived and not stored
 
@@ -28,6 +36,7 @@ with a conversion in each of those paths. The links that format 3 stores already
 
 ## What is left
 
-- Tags, views, foreign keys, grants, sequences and locks still store a generation's number as an `int`, and a rebuild moves those that must name the latest. The compiler does not keep a caller from using one as a table's identity.
+- There is no stored record of a logical table, for the reason above.
+- Tags, views, foreign keys, grants, sequences and locks store a generation's number, and a rebuild moves those that must name the latest.
 - `table_id` and `pg_class.oid` are those of the latest generation, since files and tables in real servers are named after it.
 - A table whose earlier generations were purged under a former name begins at its oldest remaining one.

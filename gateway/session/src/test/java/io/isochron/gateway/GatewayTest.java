@@ -1,9 +1,9 @@
 package io.isochron.gateway;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import io.isochron.catalog.Command;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.isochron.catalog.Command;
 import io.isochron.catalog.machine.Integrity;
 import io.isochron.catalog.state.Namespace;
 import java.sql.SQLException;
@@ -42,7 +42,9 @@ abstract class GatewayTest {
     return sender;
   }
 
-  /** Has {@link #two} run statements just before the entry of the next definition by {@link #one}. */
+  /**
+   * Has {@link #two} run statements just before the entry of the next definition by {@link #one}.
+   */
   void overtakeNextDefinitionBy(String other) {
     LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
     catalog.intercept(
@@ -54,7 +56,6 @@ abstract class GatewayTest {
           return command;
         });
   }
-
 
   /** Waits until a query gives no row. */
   void awaitNone(String query) throws SQLException, InterruptedException {

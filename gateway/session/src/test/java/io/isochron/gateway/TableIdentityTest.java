@@ -2,9 +2,7 @@ package io.isochron.gateway;
 
 import static io.isochron.gateway.SchemaChangesTest.asOf;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import io.isochron.catalog.Command;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -222,16 +220,18 @@ class TableIdentityTest extends WithUsers {
       String definition, String whereItWent) throws SQLException {
     one.run("CREATE TABLE #_b (name TEXT)");
     String last = "" + one.commit("INSERT INTO #_b VALUES ('#')");
-    overtakeNextDefinitionBy("ALTER TABLE # RENAME TO #_c; ALTER TABLE #_b RENAME TO #; ALTER TABLE #_c RENAME TO #_b");
+    overtakeNextDefinitionBy(
+        "ALTER TABLE # RENAME TO #_c; ALTER TABLE #_b RENAME TO #; ALTER TABLE #_c RENAME TO #_b");
     one.run(definition.replace("$last", last));
     assertThat(two.run("SELECT count(*) FROM #_b")).isEqualTo("2");
     assertThat(two.run(whereItWent.replace("$last", last))).isEqualTo(table);
   }
 
-
   @ParameterizedTest
-  @ValueSource(strings = {"SET (retain_history = '1 delta')", "TRUNCATE HISTORY BEFORE DELTA $last"})
-  void aDefinitionThatADropOvertakesSparesTheDroppedTablesHistory(String change) throws SQLException {
+  @ValueSource(
+      strings = {"SET (retain_history = '1 delta')", "TRUNCATE HISTORY BEFORE DELTA $last"})
+  void aDefinitionThatADropOvertakesSparesTheDroppedTablesHistory(String change)
+      throws SQLException {
     String last = "" + one.commit("DELETE FROM #");
     overtakeNextDefinitionBy("DROP TABLE #");
     one.refuses(SqlState.UNDEFINED_TABLE, "ALTER TABLE # " + change.replace("$last", last));
@@ -241,10 +241,10 @@ class TableIdentityTest extends WithUsers {
   @Test
   void anOldDeltaPassesOverADroppedSchemaThatTheReaderCouldNotUse() throws SQLException {
     long made =
-        one.commit("CREATE SCHEMA #_s; CREATE TABLE #_s.# (id INT); GRANT SELECT ON #, #_s.# TO #_ann");
+        one.commit(
+            "CREATE SCHEMA #_s; CREATE TABLE #_s.# (id INT); GRANT SELECT ON #, #_s.# TO #_ann");
     one.run("DROP SCHEMA #_s CASCADE");
     ann.run("SET search_path = #_s, public");
     assertThat(ann.run("SELECT count(*) FROM #" + asOf(made))).isEqualTo("2");
   }
-
 }

@@ -1,26 +1,26 @@
 package io.isochron.catalog.machine;
 
-import io.isochron.catalog.state.Securable;
-import io.isochron.catalog.state.View;
-import java.util.function.IntPredicate;
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Reference;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps views, foreign keys and sequences from naming what is gone. It looks at what is left,
- * and so covers every way of dropping something: a statement, a restore, and a standby's replay.
+ * Keeps views, foreign keys and sequences from naming what is gone. It looks at what is left, and
+ * so covers every way of dropping something: a statement, a restore, and a standby's replay.
  */
 final class Dependents {
   private enum Mode {
@@ -87,12 +87,16 @@ final class Dependents {
       case CASCADE ->
           Constraints.change(
               draft,
-              new Command.ChangeConstraints(table.id(), new ConstraintChange.Drop(key.name(), false)));
+              new Command.ChangeConstraints(
+                  table.id(), new ConstraintChange.Drop(key.name(), false)));
       case LOST -> {
         Table.Columns last = table.schemas().getLast();
         Schema schema =
-            last.schema().withConstraints(last.schema().constraints().stream().filter(it -> !it.equals(key)).toList());
-        draft.put(table.withColumns(last.withSchema(last.since(), schema)).changedBy(table.lastDelta()));
+            last.schema()
+                .withConstraints(
+                    last.schema().constraints().stream().filter(it -> !it.equals(key)).toList());
+        draft.put(
+            table.withColumns(last.withSchema(last.since(), schema)).changedBy(table.lastDelta()));
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.isochron.catalog.machine;
 
-import io.isochron.catalog.state.View;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.catalog.Command;
@@ -10,6 +9,7 @@ import io.isochron.catalog.state.LastIds;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.UserType;
+import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;

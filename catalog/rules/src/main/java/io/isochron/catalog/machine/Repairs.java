@@ -1,19 +1,12 @@
 package io.isochron.catalog.machine;
 
-import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Securable;
-import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.SetAside;
 import io.isochron.catalog.state.Site;
-import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
-import io.isochron.core.schema.Constraint;
-import io.isochron.core.schema.Schema;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /**

@@ -100,11 +100,48 @@ public final class Sites {
           Command.SetCounter _ ->
           true;
       // These open a write too, which the rules of version 3 overlook.
-case Command.Reserve _, Command.HoldTables _ -> state.formatVersion() >= 4;
-// These do nothing without an open write.
-case Command.Define _, Command.RewindBranch _, Command.CommitBranch _, Command.Inverses _,  Command.Extend _, Command.Rewind _, Command.OpenStream _, Command.SetBasis _, Command.OpenPart _, Command.Abandon _, Command.TakeOver _, Command.CloseStream _, Command.Describe _, Command.Abort _ -> false;
-// Each site looks after its own nodes, copies, cold files and sessions.
-case Command.Decided _, Command.Tick _, Command.NoteFence _, Command.OfSite _, Command.TakeAdvisoryLock _, Command.ReleaseAdvisoryLocks _, Command.Release _, Command.ReleaseAll _, Command.Archive _, Command.ArchivePart _, Command.LetGo _, Command.DropSnapshot _, Command.EndEpoch _, Command.ListFiles _, Command.MarkListedFile _, Command.MarkColdFile _, Command.ClaimColdStore _, Command.Place _, Command.Mark _, Command.AddNode _, Command.RetireNode _, Command.Upgrade _, Command.RemoveNode _ -> false;
+      case Command.Reserve _, Command.HoldTables _ -> state.formatVersion() >= 4;
+      // These do nothing without an open write.
+      case Command.Define _,
+          Command.RewindBranch _,
+          Command.CommitBranch _,
+          Command.Inverses _,
+          Command.Extend _,
+          Command.Rewind _,
+          Command.OpenStream _,
+          Command.SetBasis _,
+          Command.OpenPart _,
+          Command.Abandon _,
+          Command.TakeOver _,
+          Command.CloseStream _,
+          Command.Describe _,
+          Command.Abort _ ->
+          false;
+      // Each site looks after its own nodes, copies, cold files and sessions.
+      case Command.Decided _,
+          Command.Tick _,
+          Command.NoteFence _,
+          Command.OfSite _,
+          Command.TakeAdvisoryLock _,
+          Command.ReleaseAdvisoryLocks _,
+          Command.Release _,
+          Command.ReleaseAll _,
+          Command.Archive _,
+          Command.ArchivePart _,
+          Command.LetGo _,
+          Command.DropSnapshot _,
+          Command.EndEpoch _,
+          Command.ListFiles _,
+          Command.MarkListedFile _,
+          Command.MarkColdFile _,
+          Command.ClaimColdStore _,
+          Command.Place _,
+          Command.Mark _,
+          Command.AddNode _,
+          Command.RetireNode _,
+          Command.Upgrade _,
+          Command.RemoveNode _ ->
+          false;
     };
   }
 

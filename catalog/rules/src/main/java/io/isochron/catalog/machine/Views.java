@@ -89,7 +89,8 @@ final class Views {
                 schemas,
                 view.homes(),
                 view.materialized(),
-                view.sequences(), view.types()));
+                view.sequences(),
+                view.types()));
     if (draft.views.values().stream().mapToLong(Views::bytes).sum() > MAX_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "all views together can take at most %d MB; drop some first".formatted(MAX_BYTES >> 20));
@@ -122,7 +123,8 @@ final class Views {
             + view.tables().size()
             + view.views().size()
             + view.tags().size()
-            + view.sequences().size() + view.types().size()
+            + view.sequences().size()
+            + view.types().size()
             + view.schemas().values().stream().mapToLong(it -> it.columns().size()).sum();
     long ids = view.pastTables().size() + view.used().values().stream().mapToLong(List::size).sum();
     return view.query().length() + Integer.BYTES * ids + NAME_BYTES * names;
@@ -155,8 +157,8 @@ final class Views {
   }
 
   /**
-   * Refuses a command on a name, a column or a tag that would clash with a view or break one, or drops that
-   * view.
+   * Refuses a command on a name, a column or a tag that would clash with a view or break one, or
+   * drops that view.
    */
   static void makeWayFor(Draft draft, Command command) {
     if (command instanceof Command.CreateTable create && draft.views.containsKey(create.name())) {

@@ -74,7 +74,9 @@ public record View(
         tags,
         Map.of(),
         Map.of(),
-        false, Map.of(), List.of());
+        false,
+        Map.of(),
+        List.of());
   }
 
   public View withId(int other) {
@@ -92,7 +94,9 @@ public record View(
         tags,
         schemas,
         homes,
-        materialized, sequences, types);
+        materialized,
+        sequences,
+        types);
   }
 
   /** Whether its query names a column of a table, whatever either is called now. */
@@ -152,6 +156,8 @@ public record View(
         tags,
         meant,
         homes,
-        materialized, sequences, types);
+        materialized,
+        sequences,
+        types);
   }
 }

@@ -1,6 +1,5 @@
 package io.isochron.catalog.machine;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.ColumnChange;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the rules of version 3 have damaged is mended by a restore, and by the upgrade. */
 class RepairsTest {
@@ -123,12 +123,12 @@ class RepairsTest {
 
   @Test
   @ExpectedToFail(
-      value = "the id is also in the columns of past deltas, which a standby's stream cannot change",
+      value =
+          "the id is also in the columns of past deltas, which a standby's stream cannot change",
       withExceptions = AssertionError.class)
   void theUpgradeGivesTwoTypesIdsOfTheirOwn() {
     revive(type("a"), new Command.ChangeType("a", new TypeChange.Drop()), type("b"));
     script.submit(new Command.Upgrade(4));
     assertThat(Integrity.flaws(script.state())).isEmpty();
   }
-
 }

@@ -215,7 +215,8 @@ class SoundBranchesTest {
           Map.of(),
           Map.of(),
           false,
-          sequences.isEmpty() || script.format < 4 ? Map.of() : Map.of("n", any(sequences).id()), List.of());
+          sequences.isEmpty() || script.format < 4 ? Map.of() : Map.of("n", any(sequences).id()),
+          List.of());
     }
   }
 }

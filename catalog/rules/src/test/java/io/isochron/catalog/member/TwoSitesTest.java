@@ -305,5 +305,4 @@ class TwoSitesTest extends OnTwoCatalogs {
         SqlState.READ_ONLY,
         () -> standby.attempt(new Command.HoldTables(User.ADMIN, List.of(1))).accepted());
   }
-
 }

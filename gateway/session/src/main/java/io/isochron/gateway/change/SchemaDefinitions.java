@@ -1,6 +1,5 @@
 package io.isochron.gateway.change;
 
-import io.isochron.catalog.state.View;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Command;
@@ -10,6 +9,7 @@ import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.session.CatalogView;
@@ -85,7 +85,11 @@ public final class SchemaDefinitions {
   static List<Command.Definition> dropsOf(
       CatalogState state, Predicate<String> isInside, String user) {
     List<Command.Definition> commands = new ArrayList<>();
-    List<String> views = state.views().values().stream().filter(it -> isInside.test(it.name()) || it.types().stream().anyMatch(isInside)).map(View::name).toList();
+    List<String> views =
+        state.views().values().stream()
+            .filter(it -> isInside.test(it.name()) || it.types().stream().anyMatch(isInside))
+            .map(View::name)
+            .toList();
     if (!views.isEmpty()) {
       commands.add(new Command.DropViews(views, true));
     }

@@ -96,9 +96,9 @@ public final class ViewDefinitions {
               } else if (relation instanceof Tables.View view
                   && snapshot.state().views().containsKey(view.name())) {
                 views.put(view.name(), view.columns().size());
- } else if (relation instanceof Tables.Type && snapshot.state().formatVersion() >= 4) {
- types.add(relation.name());
- }
+              } else if (relation instanceof Tables.Type && snapshot.state().formatVersion() >= 4) {
+                types.add(relation.name());
+              }
             });
     Map<String, Integer> sequences = new TreeMap<>();
     ViewStrings.note(
@@ -125,7 +125,9 @@ public final class ViewDefinitions {
             tags,
             Map.of(),
             homes,
-            materialized, sequences, List.copyOf(types));
+            materialized,
+            sequences,
+            List.copyOf(types));
     Map<String, List<Column>> planned = new TreeMap<>();
     views
         .keySet()

@@ -284,7 +284,8 @@ public final class OwnDefinitions {
   }
 
   /**
-   * Whether a table that the running statement has defined something on has been renamed or dropped since it was found. A definition that takes no table holds the name only from its entry on.
+   * Whether a table that the running statement has defined something on has been renamed or dropped
+   * since it was found. A definition that takes no table holds the name only from its entry on.
    */
   private boolean locksOvertakenTable(Write write) {
     CatalogState then = resolvedOn;

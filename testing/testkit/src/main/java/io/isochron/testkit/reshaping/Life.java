@@ -1,11 +1,11 @@
 package io.isochron.testkit.reshaping;
 
 import java.util.HashSet;
-import java.util.Set;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The model of one table, whatever it is called and however often it is rebuilt. */
