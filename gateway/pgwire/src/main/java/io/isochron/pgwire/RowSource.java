@@ -15,6 +15,9 @@ public interface RowSource extends AutoCloseable {
   /** The next rows, or null from the end on. */
   @Nullable Block next();
 
+  /** Throws if the rows that have been taken may no longer be shown. */
+  default void requireStillAllowed() {}
+
   /** Whether {@link #next} or {@link #close} may wait, and so must be kept off the event loop. */
   boolean blocks();
 

@@ -212,6 +212,13 @@ class ViewsTest extends WithUsers {
     assertThat(ann.run("TABLE #_v")).isEqualTo("2027-01-05 00:00:00");
   }
 
+  @Test
+  void anOlderViewKeepsItsArrayOfReals() throws SQLException {
+    String query = "SELECT array_agg(nullif(2, 0.5::real)%s) AS a";
+    shareAsInFormat1("#_v", query.formatted("::real"), query.formatted(""));
+    assertThat(ann.run("TABLE #_v")).isEqualTo("{2}");
+  }
+
   private void shareAsInFormat1(String name, String query) throws SQLException {
     shareAsInFormat1(name, query, query);
   }

@@ -10,7 +10,9 @@ import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -43,19 +45,26 @@ final class Namespaces {
     Ownership.put(draft, schema.securable(), Grants.ownedBy(owner));
   }
 
-  /** A user must not get the USAGE that they lacked by creating a dropped schema again. */
+  /** Whoever creates a dropped schema again can give anybody USAGE of its old tables. */
   static void requireOpensNoHistory(Draft draft, Rights rights, String name) {
     Namespace old = draft.access.schemas().get(name);
-    if (draft.entryFormat >= 4
-        && old != null
-        && old.dropped()
-        && !rights.has(Right.USAGE, old.securable())
-        && draft.tables.values().stream()
-            .anyMatch(
+    if (draft.entryFormat < 4
+        || old == null
+        || !old.dropped()
+        || rights.has(Right.OWNER, old.securable())) {
+      return;
+    }
+    List<Table> ofOthers =
+        draft.tables.values().stream()
+            .filter(
                 it ->
                     it.name().startsWith(name + ".")
-                        && rights.sees(it)
-                        && !rights.has(Right.OWNER, Securable.table(it.id())))) {
+                        && !rights.has(Right.OWNER, Securable.table(it.id())))
+            .toList();
+    if (draft.access.users().keySet().stream()
+        .map(draft.before::rights)
+        .anyMatch(
+            it -> !it.has(Right.USAGE, old.securable()) && ofOthers.stream().anyMatch(it::sees))) {
       rights.requireSuperuser(
           "create the schema %s again before its tables are purged".formatted(name));
     }

@@ -90,11 +90,20 @@ final class Views {
                 view.homes(),
                 view.materialized(),
                 view.sequences(),
-                view.types()));
+                view.types(),
+                old != null ? old.since() : firstDeltaOfNew(draft, view.madeAt())));
     if (draft.views.values().stream().mapToLong(Views::bytes).sum() > MAX_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "all views together can take at most %d MB; drop some first".formatted(MAX_BYTES >> 20));
     }
+  }
+
+  /** A view takes no delta. It joins the latest one, unless a tag has fixed what that shows. */
+  private static long firstDeltaOfNew(Draft draft, long latest) {
+    if (draft.entryFormat < 4) {
+      return 0;
+    }
+    return draft.tags.values().stream().anyMatch(it -> it.delta() == latest) ? latest + 1 : latest;
   }
 
   static int nextId(Draft draft) {

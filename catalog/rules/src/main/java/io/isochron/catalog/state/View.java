@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param materialized whether engine nodes keep its groups
  * @param sequences the id of each that its query names in a string, by that string
  * @param types those that its query names
+ * @param since the first delta at which its name hides a table further along a search path
  */
 public record View(
     int id,
@@ -46,7 +47,8 @@ public record View(
     @Since(3) Map<String, String> homes,
     @Since(3) boolean materialized,
     @Since(4) Map<String, Integer> sequences,
-    @Since(4) List<String> types) {
+    @Since(4) List<String> types,
+    @Since(4) long since) {
   /** A view over tables as they were at {@code madeAt}. */
   public View(
       int id,
@@ -76,7 +78,8 @@ public record View(
         Map.of(),
         false,
         Map.of(),
-        List.of());
+        List.of(),
+        0);
   }
 
   public View withId(int other) {
@@ -96,7 +99,8 @@ public record View(
         homes,
         materialized,
         sequences,
-        types);
+        types,
+        since);
   }
 
   /** Whether its query names a column of a table, whatever either is called now. */
@@ -158,6 +162,7 @@ public record View(
         homes,
         materialized,
         sequences,
-        types);
+        types,
+        since);
   }
 }

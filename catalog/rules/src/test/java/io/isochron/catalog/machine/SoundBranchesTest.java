@@ -216,7 +216,8 @@ class SoundBranchesTest {
           Map.of(),
           false,
           sequences.isEmpty() || script.format < 4 ? Map.of() : Map.of("n", any(sequences).id()),
-          List.of());
+          List.of(),
+          0);
     }
   }
 }

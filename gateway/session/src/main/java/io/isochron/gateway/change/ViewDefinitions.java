@@ -127,7 +127,8 @@ public final class ViewDefinitions {
             homes,
             materialized,
             sequences,
-            List.copyOf(types));
+            List.copyOf(types),
+            0);
     Map<String, List<Column>> planned = new TreeMap<>();
     views
         .keySet()

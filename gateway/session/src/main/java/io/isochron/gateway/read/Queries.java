@@ -255,8 +255,10 @@ public final class Queries {
       snapshot.forQuery().fetchForPast();
     }
     long delta = statement.delta() == null ? snapshot.delta() : snapshot.deltaOf(statement.delta());
+    boolean isNamed = statement.delta() != null || session.settings().delta() != null;
     Predicate<String> isOwn = it -> statement.delta() == null && snapshot.readsAltered(it);
-    String found = session.searchPath().findAt(snapshot.state(), statement.table(), delta, isOwn);
+    String found =
+        session.searchPath().findAt(snapshot.state(), statement.table(), delta, isNamed, isOwn);
     String name =
         !isOwn.test(found) && snapshot.state().table(found, delta).isPresent()
             ? found

@@ -48,7 +48,8 @@ public final class ReadRules {
     if (delta != null
         && !table
             .name()
-            .equals(path.findAt(state, name, delta, session.definitions().known()::alters))) {
+            .equals(
+                path.findAt(state, name, delta, false, session.definitions().known()::alters))) {
       throw SqlState.ROLLED_BACK.error(
           "\"%s\" was another table at this transaction's delta %d; retry the transaction"
               .formatted(name, delta));

@@ -8,6 +8,7 @@ import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.session.TemporarySchema;
 import io.isochron.sql.Tables;
@@ -131,22 +132,26 @@ public record SearchPath(
   }
 
   /**
-   * As {@link #find}, for a read at a delta. Only tables have a past, so all else counts as it is.
+   * As {@link #find}, for a read at a delta. Neither a sequence nor a later view hides a table of
+   * then.
    *
+   * @param isNamed whether the reader asked for that delta. If not, all but tables count as they
+   *     are.
    * @param isOwn the stored names that the reader's own transaction has defined
    */
-  String findAt(CatalogState state, TableName name, long delta, Predicate<String> isOwn) {
+  String findAt(
+      CatalogState state, TableName name, long delta, boolean isNamed, Predicate<String> isOwn) {
     return find(
         state,
         name.schema() != null
             ? name
-            : schemaAt(state, name.name(), delta, isOwn)
+            : schemaAt(state, name.name(), delta, isNamed, isOwn)
                 .map(it -> new TableName(it, name.name()))
                 .orElse(name));
   }
 
   private Optional<String> schemaAt(
-      CatalogState state, String name, long delta, Predicate<String> isOwn) {
+      CatalogState state, String name, long delta, boolean isNamed, Predicate<String> isOwn) {
     for (String schema : searched(it -> mayUse(state, it) || mayHaveUsed(state, it))) {
       String stored = Namespace.storedName(schema, name);
       boolean found;
@@ -154,6 +159,9 @@ public record SearchPath(
         found = state.hasRelation(stored);
       } else if (state.access().isDropped(schema)) {
         found = state.table(stored, delta).filter(state.rights(user)::sees).isPresent();
+      } else if (isNamed) {
+        View view = state.views().get(stored);
+        found = state.table(stored, delta).isPresent() || view != null && view.since() <= delta;
       } else {
         found =
             state.table(stored, delta).isPresent()
@@ -220,7 +228,7 @@ public record SearchPath(
     }
     String schema = access.schemaOf(stored);
     return !access.isDropped(schema)
-        && schemaAt(state, name.name(), delta, _ -> false).equals(Optional.of(schema));
+        && schemaAt(state, name.name(), delta, false, _ -> false).equals(Optional.of(schema));
   }
 
   /** The stored name of a thing that is being created. */

@@ -244,7 +244,7 @@ final class SessionCalls {
         delta == null
             ? ReadRules.latest(state, session.searchPath(), written)
             : state
-                .table(session.searchPath().findAt(state, written, delta, _ -> false), delta)
+                .table(session.searchPath().findAt(state, written, delta, true, _ -> false), delta)
                 .orElseThrow(() -> ReadRules.undefined(name));
     if (!snapshot.rights().sees(table)) {
       snapshot.rights().require(Right.SELECT, table);

@@ -361,7 +361,12 @@ public final class Snapshot implements Tables {
           ? session.searchPath().find(state(), name)
           : session
               .searchPath()
-              .findAt(state(), name, at, it -> reference.isLatest() && readsAltered(it));
+              .findAt(
+                  state(),
+                  name,
+                  at,
+                  namesItsDelta(reference),
+                  it -> reference.isLatest() && readsAltered(it));
     }
     String home = holder.homes().getOrDefault(name.name(), Namespace.PUBLIC);
     String written =
@@ -375,7 +380,9 @@ public final class Snapshot implements Tables {
         : written;
   }
 
-  /** The last delta that a reference reads; null if that is the latest, or is not known yet. */
+  /**
+   * The last delta that a reference reads; null for the latest unless it is named, or if unknown.
+   */
   private @Nullable Long pastDelta(Reference reference) {
     Long last;
     if (reference.isLatest()) {
@@ -386,7 +393,13 @@ public final class Snapshot implements Tables {
     } else {
       last = namedDelta(reference);
     }
-    return last != null && last < state().lastDelta() ? last : null;
+    return last != null && last <= state().lastDelta() - (namesItsDelta(reference) ? 0 : 1)
+        ? last
+        : null;
+  }
+
+  private boolean namesItsDelta(Reference reference) {
+    return !reference.isLatest() || settings.delta() != null;
   }
 
   /**

@@ -145,8 +145,9 @@ public final class Cursors {
       if (closed) {
         throw SqlState.UNKNOWN_PORTAL.error("the cursor has failed or been closed");
       }
-      while (taken == block.count()) {
-        try {
+      try {
+        rows.source().requireStillAllowed();
+        while (taken == block.count()) {
           RowSource.Block next = rows.source().next();
           if (next == null) {
             return null;
@@ -154,10 +155,10 @@ public final class Cursors {
           block = new Rows(next.rows(), next.columns());
           taken = 0;
           held.set(CURSOR_BYTES + block.byteSize());
-        } catch (IsochronException e) {
-          close(); // After ROLLBACK TO it could otherwise go on, short of some rows.
-          throw e;
         }
+      } catch (IsochronException e) {
+        close(); // After ROLLBACK TO it could otherwise go on, short of some rows.
+        throw e;
       }
       Rows part = block.slice(taken, taken + (int) Math.min(most, block.count() - taken));
       taken += part.count();

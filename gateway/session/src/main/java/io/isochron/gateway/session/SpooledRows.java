@@ -57,8 +57,13 @@ public final class SpooledRows implements RowSource {
   }
 
   @Override
-  public @Nullable Block next() {
+  public void requireStillAllowed() {
     snapshot.requireNoRightRevoked();
+  }
+
+  @Override
+  public @Nullable Block next() {
+    requireStillAllowed();
     Rows rows = first.isEmpty() && rest != null ? rest.take() : first.poll();
     return rows == null ? null : new Block(rows.count(), rows.columns());
   }

@@ -96,7 +96,7 @@ final class Views {
       if (!now.equals(stored)
           && !now.scalar().isSameEnum(stored.scalar())
           && (Widening.keepsValues(now, stored)
-              || stored.equals(DataType.REAL) && now.equals(DataType.DOUBLE)
+              || stored.scalar().equals(DataType.REAL) && now.scalar().equals(DataType.DOUBLE)
               || view.zone() == null && MOMENTS.contains(stored) && MOMENTS.contains(now))) {
         values.set(i, Exprs.cast(values.get(i), stored));
       }
