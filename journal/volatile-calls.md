@@ -17,4 +17,4 @@ Five bugs had one root: the planner copies, shares and moves expressions as if e
 
 Statements without volatile calls are planned as before. The cost to the others was not measured.
 
-One case is left. A `WITH` query that reads an outer row, and is itself read from a deeper subquery, runs again for each row of that one (`VolatileCallsTest`).
+`DrawAgreementTest` counts the calls beside PostgreSQL. It leaves out three places where the count follows from the plan: the order of a `WHERE`'s conditions, the rows of a join's side that have no partner, and the call that PostgreSQL wastes after a set-returning function's last row.

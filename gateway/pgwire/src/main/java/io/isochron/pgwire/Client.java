@@ -23,7 +23,7 @@ public interface Client {
 
   /**
    * Whether the statement that is starting is known to be the last before an implicit transaction
-   * ends, as far as the protocol tells. Only for the connection's event loop.
+   * ends, as far as the protocol tells. Only the connection's event loop can look ahead.
    */
   default boolean syncsNext() {
     return false;

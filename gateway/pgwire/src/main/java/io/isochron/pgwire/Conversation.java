@@ -165,10 +165,11 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   public boolean syncsNext() {
     // Some drivers send Flush after every message.
     return queries.isMidway()
-        || inbox.stream()
-            .dropWhile(next -> isOfType(next, 'H'))
-            .limit(1)
-            .anyMatch(next -> isOfType(next, 'S'));
+        || channel.eventLoop().inEventLoop()
+            && inbox.stream()
+                .dropWhile(next -> isOfType(next, 'H'))
+                .limit(1)
+                .anyMatch(next -> isOfType(next, 'S'));
   }
 
   private boolean endsWithExecute() {

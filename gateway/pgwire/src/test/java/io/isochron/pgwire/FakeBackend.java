@@ -38,6 +38,7 @@ final class FakeBackend implements Backend {
   final CompletableFuture<Done> unstall = new CompletableFuture<>();
   final AtomicLong rowsMade = new AtomicLong();
   final List<String> threads = new CopyOnWriteArrayList<>();
+  final CompletableFuture<Client> connected = new CompletableFuture<>();
   final AtomicLong cancels = new AtomicLong();
   final CompletableFuture<Done> awaitingClient = new CompletableFuture<>();
   volatile Function<IsochronException, CompletableFuture<IsochronException>> rollingBack =
@@ -52,6 +53,7 @@ final class FakeBackend implements Backend {
   @Override
   public Session open(Startup opened, ScramVerifier met, Client client) {
     startup.complete(opened);
+    connected.complete(client);
     return new FakeSession();
   }
 

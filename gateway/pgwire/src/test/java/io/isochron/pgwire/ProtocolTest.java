@@ -27,6 +27,25 @@ class ProtocolTest extends ServerTest {
   }
 
   @Test
+  void onlyTheEventLoopLooksAheadForASync() throws IOException {
+    CompletableFuture<Boolean> seenElsewhere = new CompletableFuture<>();
+    backend.rollingBack =
+        error -> {
+          var _ =
+              seenElsewhere
+                  .completeAsync(backend.connected.join()::syncsNext, Thread::startVirtualThread)
+                  .join();
+          return CompletableFuture.completedFuture(error);
+        };
+    try (RawClient client = loggedIn()) {
+      // An Execute of no portal, and a Sync in the same packet.
+      client.write(new byte[] {'E', 0, 0, 0, 9, 0, 0, 0, 0, 0, 'S', 0, 0, 0, 4});
+      assertThat(client.untilReady()).isEqualTo("E(34000) Z(I)");
+      assertThat(seenElsewhere).isCompletedWithValue(false);
+    }
+  }
+
+  @Test
   void encryptionIsDeclinedAndANewerMinorVersionNegotiatedDown() throws IOException {
     try (RawClient client = new RawClient(server)) {
       assertThat(client.send(Message.UNTYPED, 80877104).readByte()).isEqualTo('N');

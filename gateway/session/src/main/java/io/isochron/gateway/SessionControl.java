@@ -224,6 +224,7 @@ record SessionControl(SessionState session) {
     session.sequences().discard();
     TemporarySweeper.dropAll(session.cluster(), session.temporary());
     Futures.join(session.endTransaction(true));
+    session.forgetDeltas();
     return new Result.Ended(new Result.Deallocate(null, "DISCARD ALL"));
   }
 }

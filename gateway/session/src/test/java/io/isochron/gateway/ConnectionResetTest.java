@@ -9,6 +9,13 @@ import org.junit.jupiter.api.Test;
 /** What DISCARD, ON COMMIT and ROLLBACK TO take from a connection is gone at once and for good. */
 class ConnectionResetTest extends WithUsers {
   @Test
+  void discardAllForgetsTheDeltasThatWereReadAndCommitted() throws SQLException {
+    one.run("TABLE #");
+    one.run("DISCARD ALL");
+    assertThat(one.run("SELECT last_commit_delta(), last_read_delta()")).isEqualTo("null,null");
+  }
+
+  @Test
   void aLaterErrorDoesNotUndoDiscardAll() throws SQLException {
     two.run("SET ROLE #_ann; SET lock_timeout = '7s'");
     two.refuses(SqlState.DIVISION_BY_ZERO, "DISCARD ALL; SELECT 1 / 0");

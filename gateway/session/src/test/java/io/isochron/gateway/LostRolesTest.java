@@ -19,6 +19,14 @@ class LostRolesTest extends WithUsers {
   }
 
   @Test
+  void goingBackToTheSessionsUserCanLastForATransaction() throws SQLException {
+    bob.run("SET ROLE #_staff");
+    assertThat(bob.run("BEGIN; SET LOCAL SESSION AUTHORIZATION DEFAULT; SELECT current_user"))
+        .isEqualTo(table + "_bob");
+    assertThat(bob.run("COMMIT; SELECT current_user")).isEqualTo(table + "_staff");
+  }
+
+  @Test
   void aWriteIsRolledBackAsItsUserLosesItsRole() throws SQLException {
     ann.run("SET ROLE #_staff; BEGIN; DELETE FROM #; RESET ROLE");
     one.run("REVOKE #_staff FROM #_ann");

@@ -22,6 +22,14 @@ class WithheldRightsTest extends WithUsers {
   }
 
   @Test
+  void askingForASequenceDoesNotTellAHiddenTablesColumns() throws SQLException {
+    bob.refuses(SqlState.NOT_PERMITTED, "SELECT pg_get_serial_sequence('#', 'name')");
+    bob.refuses(SqlState.NOT_PERMITTED, "SELECT pg_get_serial_sequence('#', 'none')");
+    one.run("GRANT INSERT ON # TO #_bob");
+    assertThat(bob.run("SELECT pg_get_serial_sequence('#', 'name')")).isEqualTo("null");
+  }
+
+  @Test
   void aDroppedSchemasHistoryStillNeedsUsage() throws SQLException {
     String past = pastOfDroppedSchema();
     ann.refuses(SqlState.NOT_PERMITTED, past);

@@ -66,6 +66,9 @@ public record VolatileCalls(SessionState session) {
   static @Nullable String serialSequence(SessionState session, String table, String column) {
     CatalogState state = session.fresh();
     Table owner = ReadRules.latest(state, session.searchPath(), nameIn(table));
+    if (!session.rights(state).sees(owner)) {
+      session.rights(state).require(Right.SELECT, owner);
+    }
     return state
         .sequences()
         .ownedBy(owner.id(), owner.column(column).id())

@@ -350,6 +350,12 @@ public final class SessionState {
     repeats.noteSpent();
   }
 
+  /** DISCARD ALL. */
+  public void forgetDeltas() {
+    lastReadDelta = null;
+    lastCommitDelta = null;
+  }
+
   public SessionSequences sequences() {
     return sequences;
   }

@@ -132,6 +132,9 @@ final class SessionStatements {
       return new Statement.SetSetting("session_authorization", null, false);
     }
     boolean local = !tokens.accept("session") && tokens.accept("local");
+    if (tokens.accept("session", "authorization", "default")) {
+      return new Statement.SetSetting("session_authorization", null, local);
+    }
     if (tokens.accept("role")) {
       tokens.acceptAny("to", "=");
       return new Statement.SetSetting(
