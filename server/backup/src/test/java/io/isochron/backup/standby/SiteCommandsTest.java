@@ -1,5 +1,7 @@
 package io.isochron.backup.standby;
 
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.backup.BackupLocation;
@@ -56,21 +58,18 @@ class SiteCommandsTest {
   /** A command that is cut off waits for its primary for some seconds, so the steps run at once. */
   @Test
   void aPromotionThatIsCutOffAtAnyStepLosesNothingAndNeverLeavesTwoPrimaries() {
-    List<CompletableFuture<Boolean>> runs =
-        IntStream.range(0, 20)
+    int steps = switchOver(Integer.MAX_VALUE);
+List<CompletableFuture<Integer>> runs = IntStream.range(0, steps)
             .mapToObj(
                 step ->
                     CompletableFuture.supplyAsync(
                         () -> switchOver(step), Thread::startVirtualThread))
             .toList();
-    assertThat(runs.stream().map(CompletableFuture::join))
-        .as("which were cut off")
-        .startsWith(true)
-        .endsWith(false);
+    assertThat(runs.stream().map(CompletableFuture::join)).startsWith(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
   }
 
-  /** Promotes a standby and has its primary follow it, each at the second try. */
-  private boolean switchOver(int step) {
+  /** Promotes a standby and has its primary follow it, each at the second try. Returns the most requests that a first try got through. */
+private int switchOver(int step) {
     try (BareSite old = new BareSite(folder.resolve("old-" + step));
         BareSite next = new BareSite(folder.resolve("next-" + step));
         Operator onOld = new Operator(old.file);
@@ -102,13 +101,12 @@ class SiteCommandsTest {
       old.beforeAnswer = world;
       next.beforeAnswer = world;
 
-      boolean wasCut =
-          cutAndRepeat(left, step, () -> Promotion.plan(onNext).ifPresent(Promotion::carryOut));
+      int promoting = cutAndRepeat(left, step, () -> promote(onNext));
       assertThat(hadTwo).isFalse();
       assertThat(old.state().site().role()).isEqualTo("fenced");
       assertThat(next.write()).isEqualTo(acknowledged.get() + 1);
 
-      wasCut |=
+      int attaching =
           cutAndRepeat(
               left,
               step,
@@ -117,21 +115,23 @@ class SiteCommandsTest {
                       .isEqualTo(Standby.Outcome.FOLLOWS));
       follow(old, next, onNext);
       assertThat(old.state().lastDelta()).isEqualTo(acknowledged.get() + 1);
-      assertThat(next.state().consumers()).hasSize(1);
-      return wasCut;
+      assertThat(next.state().consumers()).hasSize(1); return Math.max(promoting, attaching);
     }
   }
 
-  private static boolean cutAndRepeat(AtomicInteger left, int step, Runnable command) {
+  /** Agrees only to a plan in which the primary answers. */
+private static void promote(Operator standby) {
+ Stream.generate(() -> Promotion.plan(standby)).filter(plan -> plan.flatMap(Promotion::silence).isEmpty()).findFirst().orElseThrow().ifPresent(Promotion::carryOut);
+}
+
+private static int cutAndRepeat(AtomicInteger left, int step, Runnable command) {
     left.set(step);
     try {
       command.run();
     } catch (IsochronException e) {
       assertThat(e).hasMessageContaining("killed");
     }
-    boolean wasCut = left.getAndSet(Integer.MAX_VALUE) < 0;
-    command.run();
-    return wasCut;
+    int answered = step - Math.max(0, left.getAndSet(Integer.MAX_VALUE)); command.run(); return answered;
   }
 
   private static void follow(BareSite standby, BareSite primary, Operator onPrimary) {
