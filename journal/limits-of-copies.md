@@ -10,13 +10,18 @@ Each stated limit was taken up again.
 - [A recovery lost a fence](bugs/recovery-loses-fence.md).
 - `TRUNCATE HISTORY` stopped a standby. The primary now keeps what the standby has yet to read. A refusal would have let a standby hold up a statement, which it is promised not to do.
 
+## Leads that did not hold
+
+A file of deltas that outgrows a message is restored (`LargeRestoreTest`). A member whose disk had no inode left, and got them back one at a time, waited and then started.
+That trial is not known to have met a lack of room within Ratis's own start, which still has no test.
+
 ## No fix is possible
 
 | Limit | Why |
 | --- | --- |
 | A narrow sequence repeats if the lost deltas took over a sixteenth of what was left | The same backup is left whether they took no number or all but one. Only a sequence that gives no more is safe in both |
 | Two live clusters that jumped a minute apart meet after 60 million deltas | They cannot speak, the later must get the higher number, and both count on by one. So the clock divides the numbers between them. Below 2⁵³, which readers of JSON need, no scale gives over 350 million a minute for 50 years |
-| A cluster that missed two failovers can get lower numbers than the second, for 13 days for each after the first | Each failover is promised to be 2⁴⁰ further on, however soon it comes. Who knows of none would have to pass any number of them, while the first of them, knowing as little, chose by the same rule. Going by the clock alone would order them all, and give up that distance from a primary that may still run |
+| A standby that missed two failovers, or a restore or a recovery that missed one after an earlier jump, can get lower numbers, for 13 days for each | Each failover is promised to be 2⁴⁰ further on, however soon it comes. Who knows of none would have to pass any number of them, while the first of them, knowing as little, chose by the same rule. Going by the clock alone would order them all, and give up that distance from a primary that may still run |
 | A promotion without the primary loses its last deltas, and does not stop it | No commit waits for a standby, and nothing reaches a primary that is cut off. A lease would stop the primary whenever its standby is away |
 | A client that lists both sites, and does not say which it wants, may see an older delta | Its login is the same as that of one who wants the standby, and names no delta. The standby must answer that one while the primary is out of reach |
 | A copy lacks a table that was purged before its rows were copied | `PURGE` is promised to destroy the rows, and no standby or chain may hold it up. Reads get an error |

@@ -53,13 +53,20 @@ final class Repairs {
     Comments.forgetGone(draft);
   }
 
-  /** A standby leaves the ids to its primary, whose upgrade it replays. */
+  /** A standby leaves the ids to its primary, whose upgrade it replays, until it takes over. */
   static void afterVersion3(Draft draft) {
     Tags.keepOnly(draft, (tag, table) -> table.history().isReadable(tag.delta()));
     dropDangling(draft);
+    if (draft.site.upstream() == null) {
+      separateViews(draft);
+    }
+  }
+
+  /** Gives each view an id of its own, with the rights that it has shared. */
+  static void separateViews(Draft draft) {
     Set<Integer> ids = new HashSet<>();
     for (View view : draft.views.values()) {
-      if (!ids.add(view.id()) && draft.site.upstream() == null) {
+      if (!ids.add(view.id())) {
         View apart = view.withId(Views.nextId(draft));
         draft.views = draft.views.plus(view.name(), apart);
         Ownership.put(

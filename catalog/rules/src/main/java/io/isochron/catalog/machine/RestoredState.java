@@ -146,6 +146,9 @@ public final class RestoredState {
    */
   public static CatalogState skipping(CatalogState restored, long nextDelta) {
     Draft draft = new Draft(restored, restored.index(), restored.stampedAt(), true, Labels.NONE);
+    if (restored.formatVersion() >= 4) {
+      Repairs.separateViews(draft); // The backup may be of a standby, which has not done that.
+    }
     draft.skipAtNextDelta(nextDelta);
     Counters.skipLost(
         draft, nextDelta - ChronoUnit.MICROS.between(Instant.EPOCH, restored.stampedAt()));

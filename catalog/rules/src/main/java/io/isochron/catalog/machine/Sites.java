@@ -250,6 +250,9 @@ public final class Sites {
             null,
             new Site.Promotion(upstream.position(), StreamPosition.of(draft.before)),
             draft.index);
+    if (draft.entryFormat >= 4) {
+      Repairs.separateViews(draft);
+    }
     draft.lineage = draft.lineage.runningAt(draft.stamp);
     long last = draft.before.lastDelta();
     String taken =

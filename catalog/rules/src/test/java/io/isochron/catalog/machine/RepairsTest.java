@@ -4,18 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.SiteCommand;
 import io.isochron.catalog.TypeChange;
 import io.isochron.catalog.state.Branch;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Site;
+import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
+import io.isochron.core.bytes.Bytes;
 import io.isochron.core.schema.DataType;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the rules of version 3 have damaged is mended by a restore, and by the upgrade. */
@@ -130,5 +136,38 @@ class RepairsTest {
     revive(type("a"), new Command.ChangeType("a", new TypeChange.Drop()), type("b"));
     script.submit(new Command.Upgrade(4));
     assertThat(Integrity.flaws(script.state())).isEmpty();
+  }
+
+  /** Makes the cluster a standby that is upgraded before its primary, with two views of one id. */
+  private void upgradeAsStandby() {
+    revive(view("a"), new Command.DropViews(List.of("a"), false), view("b"));
+    script.submit(new Command.OfSite(new SiteCommand.Fence(new UUID(5, 6))));
+    StreamPosition end = StreamPosition.of(script.state());
+    script.submit(
+        new Command.OfSite(new SiteCommand.Demote(new Site.Promotion(end, end), Bytes.EMPTY)));
+    script.submit(new Command.Upgrade(4));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFollowerThatTakesOverBeforeItsPrimarysUpgradeGivesViewsIdsOfTheirOwn(
+      SiteCommand.Promote.Kind kind) {
+    upgradeAsStandby();
+    script.submit(new Command.OfSite(new SiteCommand.Promote(kind, 1L << 51)));
+    assertThat(Integrity.flaws(script.state())).isEmpty();
+  }
+
+  @Test
+  void aRestoreOfAStandbysBackupGivesViewsIdsOfTheirOwn() {
+    upgradeAsStandby();
+    CatalogState old = script.state();
+    CatalogState restored =
+        RestoredState.of(
+            old,
+            new UUID(3, 4),
+            List.copyOf(old.nodes().values()),
+            id -> script.table(id).history(),
+            _ -> true);
+    assertThat(Integrity.flaws(RestoredState.skipping(restored, 1L << 51))).isEmpty();
   }
 }

@@ -1,7 +1,5 @@
 package io.isochron.backup.standby;
 
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.backup.BackupLocation;
@@ -27,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,7 +58,8 @@ class SiteCommandsTest {
   @Test
   void aPromotionThatIsCutOffAtAnyStepLosesNothingAndNeverLeavesTwoPrimaries() {
     int steps = switchOver(Integer.MAX_VALUE);
-List<CompletableFuture<Integer>> runs = IntStream.range(0, steps)
+    List<CompletableFuture<Integer>> runs =
+        IntStream.range(0, steps)
             .mapToObj(
                 step ->
                     CompletableFuture.supplyAsync(
@@ -68,8 +68,11 @@ List<CompletableFuture<Integer>> runs = IntStream.range(0, steps)
     assertThat(runs.stream().map(CompletableFuture::join)).startsWith(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
   }
 
-  /** Promotes a standby and has its primary follow it, each at the second try. Returns the most requests that a first try got through. */
-private int switchOver(int step) {
+  /**
+   * Promotes a standby and has its primary follow it, each at the second try. Returns the most
+   * requests that a first try got through.
+   */
+  private int switchOver(int step) {
     try (BareSite old = new BareSite(folder.resolve("old-" + step));
         BareSite next = new BareSite(folder.resolve("next-" + step));
         Operator onOld = new Operator(old.file);
@@ -115,23 +118,30 @@ private int switchOver(int step) {
                       .isEqualTo(Standby.Outcome.FOLLOWS));
       follow(old, next, onNext);
       assertThat(old.state().lastDelta()).isEqualTo(acknowledged.get() + 1);
-      assertThat(next.state().consumers()).hasSize(1); return Math.max(promoting, attaching);
+      assertThat(next.state().consumers()).hasSize(1);
+      return Math.max(promoting, attaching);
     }
   }
 
   /** Agrees only to a plan in which the primary answers. */
-private static void promote(Operator standby) {
- Stream.generate(() -> Promotion.plan(standby)).filter(plan -> plan.flatMap(Promotion::silence).isEmpty()).findFirst().orElseThrow().ifPresent(Promotion::carryOut);
-}
+  private static void promote(Operator standby) {
+    Stream.generate(() -> Promotion.plan(standby))
+        .filter(plan -> plan.flatMap(Promotion::silence).isEmpty())
+        .findFirst()
+        .orElseThrow()
+        .ifPresent(Promotion::carryOut);
+  }
 
-private static int cutAndRepeat(AtomicInteger left, int step, Runnable command) {
+  private static int cutAndRepeat(AtomicInteger left, int step, Runnable command) {
     left.set(step);
     try {
       command.run();
     } catch (IsochronException e) {
       assertThat(e).hasMessageContaining("killed");
     }
-    int answered = step - Math.max(0, left.getAndSet(Integer.MAX_VALUE)); command.run(); return answered;
+    int answered = step - Math.max(0, left.getAndSet(Integer.MAX_VALUE));
+    command.run();
+    return answered;
   }
 
   private static void follow(BareSite standby, BareSite primary, Operator onPrimary) {
