@@ -17,6 +17,15 @@ Many faults had been written down as limits, or as leads that nobody had tried. 
 | Long rows that no budget counts end a node | [Entry](bugs/lookups-of-long-rows-end-a-node.md) |
 | Ratis raises its term outside the lock of its votes | [Entry](bugs/vote-given-twice-in-a-term.md) |
 | A cursor outlives a view that is dropped and made again | Version 4 uses no id twice: `RightsTest.aReadOfADroppedViewStopsThoughItsNameIsGrantedAgain` |
+| A restore uses delta numbers again | [Entry](bugs/restore-reuses-delta-numbers.md) |
+| Wide sequences repeat after a restore or a failover | [Entry](bugs/sequence-repeats-after-restore-or-failover.md) |
+| A backup succeeds on a damaged chain | [Entry](bugs/increment-follows-damage.md) |
+| A recovered primary loses its fence | [Entry](bugs/recovery-loses-fence.md) |
+| A truncation stops a standby | [Entry](limits-of-copies.md#fixed) |
+| `load --watch` saves half of a file that it saw growing | [Entry](bugs/watch-saves-half-a-file.md) |
+| `load` reads thousands as fractions, though other values show the doubt | [Entry](bugs/load-thousands-beside-whole-numbers.md) |
+| A snapshot takes over a real server's rows from an original that has run since, or a running node serves a snapshot's rows | [Entry](bugs/snapshot-takes-over-idle-original.md) |
+| A connection's inbox is read off its event loop | [Entry](bugs/inbox-read-off-its-loop.md) |
 
 ## Open, with a test that is expected to fail
 
@@ -30,8 +39,17 @@ Many faults had been written down as limits, or as leads that nobody had tried. 
 | A table's stages are never released if a second zone lacks its engines | A copy there in another engine. Releasing them would leave acknowledged writes in one zone | `ZoneLossTest` |
 | Queries queue behind one that waits for a move of history | A line that small scans can pass without starving large ones | `RunningScanTest` |
 | The versions of one long row get 53200 on a small node | Scans that resume within a key | `LookupMemoryTest` |
+| A list of keys holds all the long rows that follow short ones | A limit of bytes on every engine's lookup | `LargeRowsTest` |
+| Reads wait for an election after an entry that is no commit | Members to say what the ends of their logs hold | `FreshnessTest` |
+| A statement gets 0A000 if its table is altered after its description | A lock for each reader | `DescribedColumnsTest` |
 
-No fix of those eight was attempted.
+No fix of those was attempted. These are what a fix above has left:
+
+| Fault | Test |
+| --- | --- |
+| A standby that is promoted far behind has a narrow sequence behind its rows | `ReplayedDefinitionsTest` |
+| `load --watch` saves half of a file that it never saw growing | `IntakeTest` |
+| A snapshot takes over the rows of an original that has not run since, or a node that starts takes a snapshot's delta for its own | `CopiedClusterTest` |
 
 A cluster that is still at version 3 can show a commit that is in one zone, counts on a full engine node in `could_lose`, and forgets an unconfirmed fence if the node that sent it dies.
 Its older nodes could not read what the fixes send. That has no test.
@@ -52,6 +70,10 @@ In each, two runs look the same to those who must decide, and a promise demands 
 | A write commits after its label was found absent | [It is a retry](bugs/20-label-found-absent.md), which must commit |
 | Writes stop while one of two zones is away | The zone that is left is lost next |
 | A table in `row,memory,column` is not archived while `column` is down | The two that share their code share a bug |
+| `load` reads `1.250` as a fraction, where nothing else shows thousands | The same bytes were written by PostgreSQL |
+
+[The limits of backups and standbys](limits-of-copies.md#no-fix-is-possible) argues the same for deltas that a forced promotion loses, a client that lists both sites, narrow sequences,
+jumps that meet, a table that is purged before it is copied, and a copied cluster's cold history. A view [must read the rows that it hides](bugs/22-errors-show-hidden-rows.md), so its time and memory depend on them.
 
 Nor can code bring back data whose every copy is gone, as [beyond the stated bounds](../docs/guarantees.md#limits), or answer for a shard before any of its copies has caught up from an old disk.
 
@@ -71,21 +93,26 @@ These ways round were weighed, and each breaks another promise:
 
 | Lead | Why not |
 | --- | --- |
-| A wrong copy is archived while the right one is away for good, and the right history is lost | It was only on the lost node, so it is lost without any archiving too |
+| A wrong copy is archived while the right one is away for good, and the right history is lost | It was only on the lost node, so it is lost without any archiving too. So is that of a node which returns only after its copies were made again |
 | `RESTRICT` lets a row go where PostgreSQL may refuse | PostgreSQL goes by the order in which it has stored the parents, so the same rows give either result. [Ours is its result](bugs/cascade-passes-restrict.md) for rows stored in key order |
 | Two releases misread each other's packed rows or beacons | The code of neither layout has changed since format 3 |
 | Heaps grow with the indexes of cold files | That cache is bounded, and drops a deleted file's index: `PeriodsTest.theIndexesOfFilesAreKeptOnlyUntilTheirRangeIsRewritten` |
 | Undoing lost deltas, or many rebuilds, hold long rows without bound | The first takes one copy at a time, before the node serves. The number of rebuilds follows the heap (`HostSettings`) |
 | A process takes more than `memory_mb` | That sizes the heap and the rows, as documented. In a container a node sizes itself without it |
 | Commits nearly stop on disks of 12 operations a second | A sync then takes 0.8 s. The guarantees have always given that cost, and no answer was wrong |
+| One operation on a long number cannot be interrupted | The digits are bounded, and such queries [ended within 0.5 s of their timeout](bugs/new-long-numbers-freeze-gateway.md) |
+| The fault test misses a real server that falls behind | None is promised to keep pace, and [one that is stuck fails it](bugs/new-altered-table-starves-slow-engine.md) |
+| A restore fails on an oversized file of deltas | `LargeRestoreTest.soIsAFileOfDeltasThatOutgrowsAMessage` |
+| Backups and scratch files are not encrypted, and a standby has its primary's secret | Those are missing features |
 
-## Seen once, and not settled
+## Not settled
 
-These have no cause, so no test can show them, and nothing proves them gone.
+No test shows these, and nothing proves them gone.
 
-| Sighting | Since then |
+| Lead | What is known |
 | --- | --- |
 | All reads stalled for 1 to 3 s beside large deltas, in one run of a benchmark | Not looked for again. Its disk was throttled in some such runs |
 | Two fault tests failed at a load average near 275 | Their seeds fix the faults but not the timing. Both run with a new seed in every CI |
 | A memory node with a heap of 188 MB ran out of it | It ran 12 rebuilds at once, and would now run one large and two small. The same seed then passed 30 minutes. Lookups of long rows could also do that, and are fixed |
 | A record check with seed 77123 met a second undocumented SQLSTATE | Its record and the code were not kept. Three later runs with that seed met none but 53100, which is now documented; the last judged 7,764 errors |
+| A member may fail if its disk fills while Ratis starts | In one trial it waited and then started, but may not have met the lack at that step |

@@ -7,6 +7,6 @@ and `VoteCount` always counted the member's own vote.
 
 **Fix.** `VoteCount` sees each vote before it is sent. A member leads a term or votes for another in it, never both.
 
-**Test.** `VoteCountTest`, which tests the count alone.
+**Test.** `VoteCountTest`, which tests the count alone, and fails without either check.
 
 **Cost.** None.
