@@ -192,7 +192,16 @@ class RandomMigrationsTest extends GatewayTest {
         now.values().stream()
             .filter(it -> at(before, it).orElse(it).rebuilds != it.rebuilds)
             .toList();
-    if (rebuilt.stream().anyMatch(it -> !it.rows.isEmpty())) {
+    boolean isRebuiltByHand =
+        requireNonNull(deltas.get(before)).entrySet().stream()
+            .anyMatch(
+                then -> {
+                  Version table = now.get(then.getKey());
+                  return table != null
+                      && table.identity != then.getValue().identity
+                      && !table.equals(wanted.get(then.getKey()));
+                });
+    if (isRebuiltByHand || rebuilt.stream().anyMatch(it -> !it.rows.isEmpty())) {
       expect(sql, NO_TABLE);
     } else if (rebuilt.isEmpty() && !wanted.equals(now)) {
       run(sql);

@@ -187,10 +187,11 @@ class TableIdentityTest extends WithUsers {
     assertThat(two.rows()).isEqualTo("1,a,10;2,b,20");
   }
 
-  @Test
-  void aLoadIntoANameThatWasFreeIsReverted() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "CREATE TABLE # (id INT); DROP TABLE #;"})
+  void aLoadIntoANameThatWasFreeIsReverted(String first) throws SQLException {
     one.run("DROP TABLE # PURGE");
-    two.run("REVERT DELTA " + one.commit("CREATE TABLE # AS SELECT 1 AS id"));
+    two.run("REVERT DELTA " + one.commit(first + "CREATE TABLE # AS SELECT 1 AS id"));
     assertThat(two.rows()).isEmpty();
   }
 

@@ -11,6 +11,8 @@ public record AuditEvent(String kind, String object, String detail) {
   /** Events are kept for ever, and the latest of them in the heap. */
   private static final int MOST_DETAIL_BYTES = 4000;
 
+  private static final String RENAMED_FROM = "rename from ";
+
   /** Cuts a long detail short, and ends it with a hash of the whole. */
   public static AuditEvent of(String kind, String object, String detail) {
     byte[] bytes = detail.getBytes(UTF_8);
@@ -35,12 +37,19 @@ public record AuditEvent(String kind, String object, String detail) {
   }
 
   public static AuditEvent ofRenamedTable(String from, String to) {
-    return of("alter_table", to, "rename from " + from);
+    return of("alter_table", to, RENAMED_FROM + from);
   }
 
   /** Whether it is that a table of this name was dropped or renamed. */
   public boolean freesNameOfTable(String name) {
     return equals(ofRenamedTable(name, object))
         || object.equals(name) && (kind.equals("drop_table") || kind.equals("purge_table"));
+  }
+
+  /** Whether it is that a table was created under this name, or has been given it. */
+  public boolean givesNameToTable(String name) {
+    return object.equals(name)
+        && (kind.equals("create_table")
+            || kind.equals("alter_table") && detail.startsWith(RENAMED_FROM));
   }
 }

@@ -24,7 +24,8 @@ record Takeovers(SessionState session, CatalogState state, DeltaRecord write) {
   private boolean eventsFree(String name) {
     for (long after = lastEarlierEvent(); after < state.audit().lastEvent(); ) {
       for (EventRecord event : eventsAfter(after)) {
-        if (event.happenedAt().isAfter(write.committedAt())) {
+        if (event.happenedAt().isAfter(write.committedAt())
+            || event.action().givesNameToTable(name)) {
           return false;
         } else if (event.action().freesNameOfTable(name)) {
           return true;
