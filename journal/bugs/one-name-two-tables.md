@@ -8,4 +8,4 @@
 
 **Fix.** The others do too. A change whose name meant another table at its transaction's delta gets 40001.
 
-**Test.** The first three tests of `PastNamesTest`.
+**Test.** The first three tests of `PastNamesTest`, and one there for `CHECK TABLE` of a materialized view whose table has swapped its name.

@@ -53,6 +53,16 @@ class PastNamesTest extends GatewayTest {
     assertThat(one.run("TABLE #_both")).isEqualTo("1,30");
   }
 
+  @Test
+  void aCheckOfAMaterializedViewIsOfItsOwnTableThoughNamesWereSwapped() throws SQLException {
+    one.run("CREATE MATERIALIZED VIEW #_m AS SELECT name, count(*) FROM # GROUP BY name");
+    long before = one.commit("CREATE TABLE #_other (id INT PRIMARY KEY)");
+    String check = one.run("CHECK TABLE #_m");
+    one.run(
+        "ALTER TABLE # RENAME TO #_x; ALTER TABLE #_other RENAME TO #; ALTER TABLE #_x RENAME TO #_other");
+    assertThat(one.run("CHECK TABLE #_m AS OF DELTA " + before)).isEqualTo(check);
+  }
+
   private long hideBehindAnother() throws SQLException {
     one.run("CREATE SCHEMA #_app; SET search_path = #_app, public");
     return one.commit("CREATE TABLE # (id INT PRIMARY KEY, n INT); INSERT INTO # VALUES (1, 900)");

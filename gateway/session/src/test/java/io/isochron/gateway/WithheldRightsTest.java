@@ -10,6 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A right that was never given, or has been taken away, cannot be used by any path. */
 class WithheldRightsTest extends WithUsers {
@@ -19,6 +20,15 @@ class WithheldRightsTest extends WithUsers {
     one.run("GRANT SELECT ON #_s.t TO #_ann, #_bob; GRANT USAGE ON SCHEMA #_s TO #_bob");
     one.run("DROP SCHEMA #_s CASCADE");
     return "SELECT id FROM #_s.t FOR SYSTEM_TIME AS OF DELTA " + filled;
+  }
+
+  @Test
+  @ExpectedToFail(value = "the catalog shows only the drop", withExceptions = AssertionError.class)
+  void aHeldCursorEndsWithARevokeInTheTransactionThatDropsItsView() throws SQLException {
+    one.run("CREATE VIEW #_v AS SELECT id FROM #; GRANT SELECT ON #_v TO #_bob");
+    bob.run("DECLARE c CURSOR WITH HOLD FOR TABLE #_v");
+    two.run("BEGIN; REVOKE SELECT ON #_v FROM #_bob; DROP VIEW #_v; COMMIT");
+    bob.refuses(SqlState.NOT_PERMITTED, "FETCH ALL c");
   }
 
   @Test

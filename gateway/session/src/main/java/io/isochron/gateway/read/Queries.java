@@ -1,6 +1,7 @@
 package io.isochron.gateway.read;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
@@ -262,7 +263,7 @@ public final class Queries {
     String name =
         !isOwn.test(found) && snapshot.state().table(found, delta).isPresent()
             ? found
-            : tableUnder(found);
+            : tableUnder(found, delta);
     if (statement.delta() == null && snapshot.readsAltered(name) || snapshot.changesEngines(name)) {
       throw CatalogView.uncommitted(
           "CHECK TABLE compares the engines, but \"%s\" has changes of this transaction"
@@ -313,14 +314,19 @@ public final class Queries {
   }
 
   /** The table of a materialized view; any other name as it is. */
-  private String tableUnder(String name) {
+  private String tableUnder(String name, long delta) {
     View view = snapshot.state().views().get(name);
     if (view != null && view.materialized()) {
       snapshot.rights().require(Right.SELECT, Securable.view(view.id()));
     }
     return snapshot.state().tables().values().stream()
         .filter(it -> view != null && view.summarizes(it.id()))
-        .map(Table::name)
+        .map(
+            it ->
+                LogicalTable.of(snapshot.state(), it)
+                    .at(delta)
+                    .map(then -> then.nameAt(delta))
+                    .orElse(it.name()))
         .findAny()
         .orElse(name);
   }
