@@ -6,6 +6,7 @@ import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.IncrementalBackup;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.Operator;
 import io.isochron.config.ClusterConfig;
@@ -366,6 +367,13 @@ class StandbyTest extends OnTwoSites {
         history.change(10);
         increments.run();
       }
+      // The purge of a dropped temporary table takes a delta of its own, a little later.
+      while (Backup.latestState(operator).tables().values().stream()
+          .anyMatch(it -> Namespace.isTemporary(it.name()))) {
+        Thread.sleep(200);
+        increments.run();
+      }
+      increments.run();
       Backup.take(operator, BackupLocation.of(folder.resolve("whole").toString(), Map.of()));
       awaitLevel(first, copy);
       history.assertHeldBy(copy, STANDBY_ENGINES);

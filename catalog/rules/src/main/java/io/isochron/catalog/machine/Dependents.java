@@ -39,16 +39,23 @@ final class Dependents {
         requireSameLife(table, draft.tables.get(key.parent()));
       }
     }
-    drop(
-        draft,
-        id -> command instanceof Command.DropTable drop && drop.table() == id,
-        cascades(command) ? Mode.CASCADE : Mode.RESTRICT);
+    dropOrphans(draft, modeOf(command));
     requireNoSequenceNamed(draft, command);
+  }
+
+  /** The same for the views of a table that is about to go. */
+  static void dropReaders(Draft draft, Command.DropTable drop) {
+    dropViews(draft, id -> id == drop.table(), modeOf(drop));
+  }
+
+  private static Mode modeOf(Command.Definition command) {
+    return cascades(command) ? Mode.CASCADE : Mode.RESTRICT;
   }
 
   /** Drops whatever names a table that has gone with no statement. */
   static void followLoss(Draft draft) {
-    drop(draft, draft.state()::isPurged, Mode.LOST);
+    dropViews(draft, draft.state()::isPurged, Mode.LOST);
+    dropOrphans(draft, Mode.LOST);
     List<String> missing =
         draft.views.values().stream()
             .flatMap(it -> it.views().keySet().stream())
@@ -57,7 +64,7 @@ final class Dependents {
     Views.drop(draft, new Command.DropViews(missing, true));
   }
 
-  private static void drop(Draft draft, IntPredicate isGone, Mode mode) {
+  private static void dropViews(Draft draft, IntPredicate isGone, Mode mode) {
     for (View view : draft.views.values()) {
       for (int id : view.allTables().filter(isGone::test).limit(1).toList()) {
         if (mode == Mode.RESTRICT) {
@@ -66,6 +73,9 @@ final class Dependents {
         Views.drop(draft, new Command.DropViews(List.of(view.name()), true));
       }
     }
+  }
+
+  private static void dropOrphans(Draft draft, Mode mode) {
     for (Table table : draft.tables.values()) {
       orphanedKeys(draft, table).forEach(key -> dropKey(draft, draft.table(table.id()), key, mode));
     }

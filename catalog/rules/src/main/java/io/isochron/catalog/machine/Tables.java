@@ -155,6 +155,7 @@ final class Tables {
   }
 
   static void drop(Draft draft, Command.DropTable drop) {
+    Dependents.dropReaders(draft, drop);
     Writes.requireFreeLabel(draft, drop.label(), drop.user());
     Table table = drop.purge() ? draft.table(drop.table()) : draft.livingTable(drop.table());
     Writes.requireUnlocked(draft, table);

@@ -8,9 +8,11 @@ import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.User;
+import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,6 +20,32 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RefusalsOfFormat3Test {
   private static Command.As asAdmin(Command.Definition command) {
     return new Command.As(User.ADMIN, command);
+  }
+
+  @Test
+  void aViewIsTheFirstReasonAgainstDroppingALockedTable() {
+    Script script = new Script(3);
+    int table = script.create("t");
+    View view =
+        new View(
+            0,
+            "v",
+            "TABLE t",
+            List.of(),
+            script.state().lastDelta(),
+            Map.of("t", table),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            "UTC",
+            Map.of());
+    script.submit(asAdmin(new Command.CreateView(view, false)));
+    script.submit(
+        new Command.Open(User.ADMIN, new Command.Claim(List.of(table), null, null, false)));
+
+    Command drop = asAdmin(new Command.DropTable(table, false, false, User.ADMIN, null));
+
+    assertThat(script.refusal(drop).state()).isEqualTo(SqlState.DEPENDED_ON);
   }
 
   @ParameterizedTest
