@@ -15,6 +15,11 @@ Three tests had failed by chance: `OldCatalogFolderTest`, and the fault tests `b
 | The end of the output did not name the failed test | `./isochron test` repeats the failures last |
 
 A model that wrote none of these changes compared the tests. It found the new wait of `bursts` acceptable though not identical, and noted that the idle class lightens the fault tests' load.
-It found `power-cuts` weaker: that case now runs with `start_with_member_absent`, and so no longer covers the default gate.
+It found `power-cuts` weaker while that ran only with `start_with_member_absent`. The case now begins under the default gate, and another model has checked that.
 
-None of the three tests has been run ten times under the suite's load.
+`OldCatalogFolderTest` passed ten of ten runs at 3d77b3ce, beside other clusters and builds. The load average was 80 to 430, where the suite alone reaches about 170. The two fault tests have not had their ten runs.
+
+Two failures have no known cause. Each was seen once:
+
+- One `INSERT` of `EmbeddedClickHouseTest` got no answer in 60 s. A million like requests to a plain HTTP server, and 34,000 to the embedded engine, all had answers.
+- `Process.onExit().join()` never returned for a dead process in `FeedsTest`, at a load of 300.
