@@ -317,10 +317,15 @@ class StandbyTest extends OnTwoSites {
     String consumer = first.rows("SELECT name FROM sys.consumers WHERE tables IS NULL").getFirst();
     link.cut();
     first.run("ALTER CONSUMER %s SET (max_lag = '1 deltas')".formatted(consumer));
-    var _ = writeAndTruncate();
-    while (!first.rows(STATE).contains("lost")) {
-      Thread.sleep(100);
+    long floor = writeAndTruncate();
+    // A consumer trails its standby, so an earlier truncation alone can show it as lost.
+    try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
+      while (Backup.latestState(operator).tables().values().stream()
+          .noneMatch(it -> it.name().equals("early") && it.history().kept() >= floor)) {
+        Thread.sleep(100);
+      }
     }
+    assertThat(first.rows(STATE)).containsExactly("lost");
     link.heal();
   }
 
