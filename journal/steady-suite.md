@@ -13,6 +13,7 @@ Three tests had failed by chance: `OldCatalogFolderTest`, and the fault tests `b
 | Programs were installed inside timed tests | A class installs its clients before its tests begin |
 | A real thread could derail a simulated world | [Its monitors are waited for within the step](bugs/real-thread-derails-simulation.md) |
 | The end of the output did not name the failed test | `./isochron test` repeats the failures last |
+| `StandbyTest` took a trailing consumer for a standby that had lost its history | It waits until the first delta that the standby missed is given up |
 
 A model that wrote none of these changes compared the tests. It found the new wait of `bursts` acceptable though not identical, and noted that the idle class lightens the fault tests' load.
 It found `power-cuts` weaker while that ran only with `start_with_member_absent`. The case now begins under the default gate, and another model has checked that.

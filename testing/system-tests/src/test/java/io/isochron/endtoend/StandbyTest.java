@@ -317,11 +317,11 @@ class StandbyTest extends OnTwoSites {
     String consumer = first.rows("SELECT name FROM sys.consumers WHERE tables IS NULL").getFirst();
     link.cut();
     first.run("ALTER CONSUMER %s SET (max_lag = '1 deltas')".formatted(consumer));
-    long floor = writeAndTruncate();
+    long firstMissed = writeAndTruncate() - 1;
     // A consumer trails its standby, so an earlier truncation alone can show it as lost.
     try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
       while (Backup.latestState(operator).tables().values().stream()
-          .noneMatch(it -> it.name().equals("early") && it.history().kept() >= floor)) {
+          .noneMatch(it -> it.name().equals("early") && it.history().kept() >= firstMissed)) {
         Thread.sleep(100);
       }
     }
