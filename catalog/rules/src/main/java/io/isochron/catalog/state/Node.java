@@ -57,97 +57,80 @@ public record Node(
   }
 
   public Node withRun(long newBoot, boolean isUp) {
-    return new Node(
-        name,
-        role,
-        address,
-        machine,
-        zone,
-        durable,
-        newBoot,
-        isUp,
-        leaving,
-        spare,
-        newestFormat,
-        suspects);
+    Copy copy = new Copy();
+    copy.boot = newBoot;
+    copy.up = isUp;
+    return copy.made();
   }
 
   public Node withNewestFormat(int format) {
-    return new Node(
-        name, role, address, machine, zone, durable, boot, up, leaving, spare, format, suspects);
+    Copy copy = new Copy();
+    copy.newestFormat = format;
+    return copy.made();
   }
 
   public Node inZone(String newZone) {
-    return new Node(
-        name,
-        role,
-        address,
-        machine,
-        newZone,
-        durable,
-        boot,
-        up,
-        leaving,
-        spare,
-        newestFormat,
-        suspects);
+    Copy copy = new Copy();
+    copy.zone = newZone;
+    return copy.made();
   }
 
   public Node withDurability(boolean isDurable) {
-    return new Node(
-        name,
-        role,
-        address,
-        machine,
-        zone,
-        isDurable,
-        boot,
-        up,
-        leaving,
-        spare,
-        newestFormat,
-        suspects);
+    Copy copy = new Copy();
+    copy.durable = isDurable;
+    return copy.made();
   }
 
   public Node withoutAddress() {
-    return new Node(
-        name, role, "", machine, zone, durable, boot, up, leaving, spare, newestFormat, suspects);
+    Copy copy = new Copy();
+    copy.address = "";
+    return copy.made();
   }
 
   public Node asLeaving() {
-    return new Node(
-        name, role, address, machine, zone, durable, boot, up, true, spare, newestFormat, suspects);
+    Copy copy = new Copy();
+    copy.leaving = true;
+    return copy.made();
   }
 
   public Node asSpare(boolean isSpare) {
-    return new Node(
-        name,
-        role,
-        address,
-        machine,
-        zone,
-        durable,
-        boot,
-        up,
-        leaving,
-        isSpare,
-        newestFormat,
-        suspects);
+    Copy copy = new Copy();
+    copy.spare = isSpare;
+    return copy.made();
   }
 
   public Node withSuspects(List<Suspect> outvoted) {
-    return new Node(
-        name,
-        role,
-        address,
-        machine,
-        zone,
-        durable,
-        boot,
-        up,
-        leaving,
-        spare,
-        newestFormat,
-        outvoted);
+    Copy copy = new Copy();
+    copy.suspects = outvoted;
+    return copy.made();
+  }
+
+  /** The components that can change, on their way into a new record. */
+  private final class Copy {
+    String address = address();
+    String zone = zone();
+    boolean durable = durable();
+    long boot = boot();
+    boolean up = up();
+    boolean leaving = leaving();
+    boolean spare = spare();
+    int newestFormat = newestFormat();
+    List<Suspect> suspects = suspects();
+
+    Node made() {
+      return new Node(
+          name,
+          role,
+          address,
+          machine,
+          zone,
+          durable,
+          boot,
+          up,
+          leaving,
+          spare,
+          newestFormat,
+          suspects);
+    }
   }
 }

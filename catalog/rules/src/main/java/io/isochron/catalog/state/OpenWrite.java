@@ -99,151 +99,49 @@ public record OpenWrite(
   }
 
   public OpenWrite withClaim(List<Integer> held, @Nullable String newLabel, boolean isShared) {
-    return new OpenWrite(
-        id,
-        gateway,
-        user,
-        newLabel,
-        openedAt,
-        held,
-        isShared,
-        streams,
-        staged,
-        patches,
-        brief,
-        newTables,
-        reservation,
-        branch,
-        parts,
-        logins,
-        basis);
+    Copy copy = new Copy();
+    copy.label = newLabel;
+    copy.tables = held;
+    copy.shared = isShared;
+    return copy.made();
   }
 
   public OpenWrite withStreams(Map<Long, Boot> open, List<Staged> closed) {
-    return new OpenWrite(
-        id,
-        gateway,
-        user,
-        label,
-        openedAt,
-        tables,
-        shared,
-        open,
-        closed,
-        patches,
-        brief,
-        newTables,
-        reservation,
-        branch,
-        parts,
-        logins,
-        basis);
+    Copy copy = new Copy();
+    copy.streams = open;
+    copy.staged = closed;
+    return copy.made();
   }
 
   public OpenWrite withPatches(Map<Long, Patch> all) {
-    return new OpenWrite(
-        id,
-        gateway,
-        user,
-        label,
-        openedAt,
-        tables,
-        shared,
-        streams,
-        staged,
-        all,
-        brief,
-        newTables,
-        reservation,
-        branch,
-        parts,
-        logins,
-        basis);
+    Copy copy = new Copy();
+    copy.patches = all;
+    return copy.made();
   }
 
   public OpenWrite withParts(Map<Integer, Long> finished) {
-    return new OpenWrite(
-        id,
-        gateway,
-        user,
-        label,
-        openedAt,
-        tables,
-        shared,
-        streams,
-        staged,
-        patches,
-        brief,
-        newTables,
-        reservation,
-        branch,
-        finished,
-        logins,
-        basis);
+    Copy copy = new Copy();
+    copy.parts = finished;
+    return copy.made();
   }
 
   public OpenWrite withLogin(Login login) {
     List<Login> all = Stream.concat(logins.stream(), Stream.of(login)).distinct().toList();
-    return new OpenWrite(
-        id,
-        gateway,
-        user,
-        label,
-        openedAt,
-        tables,
-        shared,
-        streams,
-        staged,
-        patches,
-        brief,
-        newTables,
-        reservation,
-        branch,
-        parts,
-        all,
-        basis);
+    Copy copy = new Copy();
+    copy.logins = all;
+    return copy.made();
   }
 
   public OpenWrite withGateway(Boot owner) {
-    return new OpenWrite(
-        id,
-        owner,
-        user,
-        label,
-        openedAt,
-        tables,
-        shared,
-        streams,
-        staged,
-        patches,
-        brief,
-        newTables,
-        reservation,
-        branch,
-        parts,
-        logins,
-        basis);
+    Copy copy = new Copy();
+    copy.gateway = owner;
+    return copy.made();
   }
 
   public OpenWrite withBasis(WriteBasis told) {
-    return new OpenWrite(
-        id,
-        gateway,
-        user,
-        label,
-        openedAt,
-        tables,
-        shared,
-        streams,
-        staged,
-        patches,
-        brief,
-        newTables,
-        reservation,
-        branch,
-        parts,
-        logins,
-        told);
+    Copy copy = new Copy();
+    copy.basis = told;
+    return copy.made();
   }
 
   /** Whether some gateway is still working on one of its open streams. */
@@ -252,52 +150,23 @@ public record OpenWrite(
   }
 
   public OpenWrite withReservation(Reservation reserved) {
-    return new OpenWrite(
-        id, gateway, user, label, openedAt, tables, shared, streams, staged, patches, brief,
-        newTables, reserved, branch, parts, logins, basis);
+    Copy copy = new Copy();
+    copy.reservation = reserved;
+    return copy.made();
   }
 
   public OpenWrite prolonged() {
-    return new OpenWrite(
-        id,
-        gateway,
-        user,
-        label,
-        openedAt,
-        tables,
-        shared,
-        streams,
-        staged,
-        patches,
-        false,
-        newTables,
-        reservation,
-        branch,
-        parts,
-        logins,
-        basis);
+    Copy copy = new Copy();
+    copy.brief = false;
+    return copy.made();
   }
 
   public OpenWrite withBranch(Branch changed) {
     List<Integer> created = List.copyOf(changed.created().keySet());
-    return new OpenWrite(
-        id,
-        gateway,
-        user,
-        label,
-        openedAt,
-        tables,
-        shared,
-        streams,
-        staged,
-        patches,
-        brief,
-        created,
-        reservation,
-        changed,
-        parts,
-        logins,
-        basis);
+    Copy copy = new Copy();
+    copy.newTables = created;
+    copy.branch = changed;
+    return copy.made();
   }
 
   /** Its branch, which is empty if it has none. */
@@ -315,5 +184,44 @@ public record OpenWrite(
   /** Whether it may stage rows for a table: one that it has locked or created. */
   public boolean holds(int table) {
     return tables.contains(table) || definitions().created().containsKey(table);
+  }
+
+  /** The components that can change, on their way into a new record. */
+  private final class Copy {
+    Boot gateway = gateway();
+    @Nullable String label = label();
+    List<Integer> tables = tables();
+    boolean shared = shared();
+    Map<Long, Boot> streams = streams();
+    List<Staged> staged = staged();
+    Map<Long, Patch> patches = patches();
+    boolean brief = brief();
+    List<Integer> newTables = newTables();
+    @Nullable Reservation reservation = reservation();
+    @Nullable Branch branch = branch();
+    Map<Integer, Long> parts = parts();
+    List<Login> logins = logins();
+    @Nullable WriteBasis basis = basis();
+
+    OpenWrite made() {
+      return new OpenWrite(
+          id,
+          gateway,
+          user,
+          label,
+          openedAt,
+          tables,
+          shared,
+          streams,
+          staged,
+          patches,
+          brief,
+          newTables,
+          reservation,
+          branch,
+          parts,
+          logins,
+          basis);
+    }
   }
 }
