@@ -150,8 +150,9 @@ class ScrubTest {
           scene.clock.sleep(MANY_SCRUBS);
 
           scene.cold.away = true;
+          boolean returnWrote = scene.catalog.state().lastDelta() > last;
           assertThat(scene.versions("column", true))
-              .filteredOn(version -> !version.endsWith("@" + (last + 1)))
+              .filteredOn(version -> !(returnWrote && version.endsWith("@" + (last + 1))))
               .isEqualTo(versions);
           assertThatThrownBy(() -> scene.versions("row", true)).hasMessageContaining("cold store");
         });

@@ -68,6 +68,7 @@ final class PowerCuts {
       cutAllAndRollBackTwo();
       rig.mend();
       auditor.awaitHealed();
+      power.forgetLostWrites();
       // The first of the faults starts every member anew.
       rig.reconfigure(ClusterConfig::startingWithMemberAbsent);
       int turn = 0;

@@ -42,6 +42,11 @@ public final class PowerSupply implements AutoCloseable {
     return hasLostWrites;
   }
 
+  /** Leaves {@link #hasLostWrites} to the cuts that follow. */
+  public void forgetLostWrites() {
+    hasLostWrites = false;
+  }
+
   /** Copies a running node's disk, as a snapshot of its volume would. */
   public void save(String node) {
     rig.pause(node);
