@@ -8,6 +8,6 @@
 
 **Fix.** A node remembers the last rights on the 10,000 things that it has most lately seen go (`LastGrants`), and the cursor is checked against those. If they are unknown, only the owner and superusers go on.
 
-**Cost.** A `REVOKE` in the same transaction as the drop counts only as a drop.
+**Cost.** A `REVOKE` in the same transaction as the drop needed [another fix](revoke-beside-drop-spares-held-cursor.md).
 
 **Test.** `WithheldRightsTest.aDropDoesNotGiveAHeldCursorItsRightBack`.

@@ -9,6 +9,37 @@ import org.junit.jupiter.api.Test;
 
 /** Groups, SET ROLE, and users' default settings and privileges. */
 class RolesTest extends WithUsers {
+  @Test
+  void isSuperuserFollowsTheRole() throws SQLException {
+    String show = "; SHOW is_superuser";
+    assertThat(one.run("BEGIN; SET LOCAL ROLE #_bob" + show)).isEqualTo("off");
+    assertThat(one.run("COMMIT" + show)).isEqualTo("on");
+    assertThat(one.run("SET ROLE #_bob; RESET ALL" + show)).isEqualTo("off");
+    assertThat(one.run("BEGIN; SET ROLE NONE" + show)).isEqualTo("on");
+    assertThat(one.run("ROLLBACK" + show)).isEqualTo("off");
+    assertThat(open(0, "options=-c%20role%3D" + table + "_bob").run("RESET ROLE" + show))
+        .isEqualTo("off");
+  }
+
+  @Test
+  void anIdentityIsUpdatedWithNoRightOnItsSequence() throws SQLException {
+    one.run("ALTER TABLE # ADD i INT GENERATED ALWAYS AS IDENTITY, ADD s SERIAL");
+    one.run("GRANT UPDATE ON # TO #_bob");
+    bob.run("UPDATE # SET i = DEFAULT");
+    bob.refuses(SqlState.NOT_PERMITTED, "UPDATE # SET s = DEFAULT");
+    bob.refuses(SqlState.NOT_PERMITTED, "SELECT nextval('#_i_seq')");
+    assertThat(one.run("SELECT sum(i) FROM #")).isEqualTo("7");
+  }
+
+  @Test
+  void theRightsOnASequenceAreListed() throws SQLException {
+    one.run("CREATE SEQUENCE #_q; GRANT USAGE ON #_q TO #_bob");
+    String listed =
+        "SELECT object_type, privilege FROM sys.grants WHERE object_name = '#_q' ORDER BY 2";
+    assertThat(bob.run(listed)).isEqualTo("sequence,OWNER;sequence,USAGE");
+    assertThat(ann.run(listed)).isEmpty();
+  }
+
   private static final String READ = "SELECT name FROM # WHERE id = 1";
 
   @Test

@@ -10,7 +10,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A right that was never given, or has been taken away, cannot be used by any path. */
 class WithheldRightsTest extends WithUsers {
@@ -22,13 +21,31 @@ class WithheldRightsTest extends WithUsers {
     return "SELECT id FROM #_s.t FOR SYSTEM_TIME AS OF DELTA " + filled;
   }
 
-  @Test
-  @ExpectedToFail(value = "the catalog shows only the drop", withExceptions = AssertionError.class)
-  void aHeldCursorEndsWithARevokeInTheTransactionThatDropsItsView() throws SQLException {
-    one.run("CREATE VIEW #_v AS SELECT id FROM #; GRANT SELECT ON #_v TO #_bob");
-    bob.run("DECLARE c CURSOR WITH HOLD FOR TABLE #_v");
-    two.run("BEGIN; REVOKE SELECT ON #_v FROM #_bob; DROP VIEW #_v; COMMIT");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REVOKE SELECT ON #_v FROM #_bob; DROP VIEW #_v",
+        "REVOKE SELECT ON #_v FROM #_bob; DROP TABLE # CASCADE; CREATE VIEW #_v AS SELECT 1",
+        "DROP VIEW #_v; REVOKE SELECT ON # FROM #_bob; DROP TABLE # PURGE",
+        "SAVEPOINT s; DROP VIEW #_v; ROLLBACK TO s; REVOKE ALL ON #_v FROM #_bob; DROP VIEW #_v"
+      })
+  void aHeldCursorEndsWithARevokeInTheTransactionThatDropsWhatItRead(String steps)
+      throws SQLException {
+    holdCursorThrough(steps);
     bob.refuses(SqlState.NOT_PERMITTED, "FETCH ALL c");
+  }
+
+  @Test
+  void aHeldCursorOutlivesARevokeThatWasUndoneBeforeTheDrop() throws SQLException {
+    holdCursorThrough(
+        "SAVEPOINT s; REVOKE ALL ON #_v FROM #_bob; DROP VIEW #_v; ROLLBACK TO s; DROP VIEW #_v");
+    assertThat(bob.run("FETCH ALL c")).isEqualTo("1;2");
+  }
+
+  private void holdCursorThrough(String transaction) throws SQLException {
+    one.run("CREATE VIEW #_v AS SELECT id FROM #; GRANT SELECT ON #, #_v TO #_bob");
+    bob.run("DECLARE c CURSOR WITH HOLD FOR SELECT id FROM # JOIN #_v USING (id) ORDER BY id");
+    two.run("BEGIN; " + transaction + "; COMMIT");
   }
 
   @Test

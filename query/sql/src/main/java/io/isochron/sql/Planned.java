@@ -56,8 +56,8 @@ public sealed interface Planned {
     REFUSE,
     SKIP,
     /**
-     * The plan has already changed such rows, and its last column says which rows to write. The
-     * caller refuses a key that comes again after it was written.
+     * The plan has already changed such rows. The proposed ones follow, and its last column says
+     * which rows to write. The caller refuses a key that comes again after it was written.
      */
     UPDATE
   }

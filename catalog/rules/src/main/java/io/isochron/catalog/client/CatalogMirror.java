@@ -133,6 +133,7 @@ final class CatalogMirror {
       synchronized (this) {
         if (whole.index() > state().index()) {
           feed.reset(whole);
+          lastGrants.noteGap();
           prepared = null;
         }
       }

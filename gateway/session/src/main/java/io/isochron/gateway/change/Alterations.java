@@ -134,7 +134,7 @@ public final class Alterations {
       case Alteration.RenameTable(String name) -> {
         HeldTable held = HeldTable.take(session, table);
         IndexDefinitions.requireFree(held.state(), held.beside(name));
-        held.submit(new Command.RenameTable(table.id(), held.beside(name)));
+        held.rename(held.beside(name));
       }
       case Alteration.SetType _ ->
           Retyping.setTypes(

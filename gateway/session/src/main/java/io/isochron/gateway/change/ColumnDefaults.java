@@ -201,7 +201,7 @@ final class ColumnDefaults {
     held.session().transaction().overlay().requireUnshared(table);
     TableWriter writer = new TableWriter(held.session(), table);
     try (LatestRows latest = new LatestRows(held.session())) {
-      writer.assignsOnly(List.of(added.id()));
+      writer.skipConstraints(); // None is on the new column yet.
       ChangeLayout layout = writer.layout(others);
       latest
           .run(LatestRows.scan(table, others))

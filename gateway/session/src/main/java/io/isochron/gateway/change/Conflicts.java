@@ -63,8 +63,11 @@ final class Conflicts implements AutoCloseable {
     if (merge != null) {
       return writeMerged(proposed, merge);
     }
-    int[] chosen = writer.claimOnce(changes(proposed).keys(), wanted(proposed));
-    Rows kept = proposed.select(chosen, chosen.length).columnRange(0, change.columns().size());
+    int width = change.columns().size();
+    Batch offered = changes(proposed.columnRange(width, 2 * width));
+    writer.test(offered, ChangeLayout.Locator.NOWHERE);
+    int[] chosen = writer.claimOnce(offered.keys(), wanted(proposed));
+    Rows kept = proposed.columnRange(0, width).select(chosen, chosen.length);
     if (kept.count() > 0) {
       writer.add(changes(kept));
     }

@@ -5,10 +5,12 @@ import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.Schema;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.NamedTables;
+import io.isochron.gateway.session.PendingChecks;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.statement.TableName;
 import java.util.List;
@@ -76,8 +78,27 @@ final class HeldTable {
     state = session.definitions().known().state();
   }
 
+  /** This is of no more use afterwards. */
+  void rename(String stored) {
+    for (Constraint each : schema().constraints()) {
+      session
+          .transaction()
+          .checks()
+          .noteNamed(
+              new PendingChecks.Named(stored, each.name()),
+              new PendingChecks.Named(name, each.name()));
+    }
+    submit(new Command.RenameTable(table().id(), stored));
+  }
+
   void change(ConstraintChange change) {
     submit(new Command.ChangeConstraints(table().id(), change));
+    PendingChecks checks = session.transaction().checks();
+    if (change instanceof ConstraintChange.Add(Constraint added)) {
+      checks.noteNamed(new PendingChecks.Named(name, added.name()), null);
+    } else if (change instanceof ConstraintChange.Rename(String from, String to)) {
+      checks.noteNamed(new PendingChecks.Named(name, to), new PendingChecks.Named(name, from));
+    }
   }
 
   /** The catalog's name for a relation in the same schema. */

@@ -11,14 +11,15 @@ import io.isochron.executor.rows.KeyTable;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.constraint.LatestRows.Values;
 import io.isochron.gateway.session.CatalogView;
+import io.isochron.gateway.session.PendingChecks;
 import io.isochron.gateway.session.PendingChecks.Cause;
 import io.isochron.gateway.session.PendingChecks.Item;
 import io.isochron.gateway.session.SessionState;
-import io.isochron.gateway.session.Transaction;
 import io.isochron.gateway.session.ValueSet;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,10 +42,13 @@ public final class Checks {
 
   /** Runs those that are not deferred. */
   public static void afterStatement(SessionState session) {
-    Transaction transaction = session.transaction();
-    transaction
-        .checks()
-        .run(false, session.latestSavepoint() != 0, (item, values) -> run(session, item, values));
+    PendingChecks pending = session.transaction().checks();
+    pending.run(
+        item ->
+            !pending.isDeferred(
+                known(session).state().tables().get(item.table()), item.constraint()),
+        session.latestSavepoint() != 0,
+        (item, values) -> run(session, item, values));
   }
 
   /** Runs those that are deferred too. */
@@ -52,33 +56,28 @@ public final class Checks {
     session
         .transaction()
         .checks()
-        .run(true, session.latestSavepoint() != 0, (item, values) -> run(session, item, values));
+        .run(
+            _ -> true,
+            session.latestSavepoint() != 0,
+            (item, values) -> run(session, item, values));
   }
 
   /** SET CONSTRAINTS. */
   public static Result setModes(
       SessionState session, Statement.SetConstraints statement, boolean inBlock) {
+    List<PendingChecks.Named> named = new ArrayList<>();
     for (TableName name : statement.names()) {
-      List<Constraint> named =
-          session.fresh().tables().values().stream()
-              .filter(table -> table.droppedAt() == 0)
-              .flatMap(table -> table.schema().constraint(name.name()).stream())
-              .toList();
-      if (named.isEmpty()) {
-        throw SqlState.UNDEFINED_OBJECT.error(
-            "constraint \"%s\" does not exist".formatted(name.name()));
-      }
-      if (statement.deferred()
-          && named.stream().allMatch(it -> it.timing() == Constraint.Timing.NOT_DEFERRABLE)) {
-        throw SqlState.WRONG_OBJECT_TYPE.error(
-            "constraint \"%s\" is not deferrable".formatted(name.name()));
+      for (Table table : tablesWith(session, name)) {
+        if (statement.deferred()
+            && table.schema().constraint(name.name()).orElseThrow().timing()
+                == Constraint.Timing.NOT_DEFERRABLE) {
+          throw SqlState.WRONG_OBJECT_TYPE.error(
+              "constraint \"%s\" is not deferrable".formatted(name.name()));
+        }
+        named.add(new PendingChecks.Named(table.name(), name.name()));
       }
     }
-    session
-        .transaction()
-        .checks()
-        .setDeferred(
-            statement.names().stream().map(TableName::name).toList(), statement.deferred());
+    session.transaction().checks().setDeferred(named, statement.deferred());
     afterStatement(session);
     String tag = "SET CONSTRAINTS";
     return inBlock
@@ -86,6 +85,26 @@ public final class Checks {
         : new Result.Completed(
             tag,
             SqlState.NO_ACTIVE_TRANSACTION.error(tag + " can only be used in transaction blocks"));
+  }
+
+  /**
+   * The tables with a constraint of a name, in its schema or the first on the path that has any.
+   */
+  private static List<Table> tablesWith(SessionState session, TableName constraint) {
+    CatalogState state = session.fresh();
+    for (String schema : session.searchPath().searchedFor(state, constraint)) {
+      List<Table> tables =
+          state.tables().values().stream()
+              .filter(
+                  it -> it.droppedAt() == 0 && state.access().schemaOf(it.name()).equals(schema))
+              .filter(it -> it.schema().constraint(constraint.name()).isPresent())
+              .toList();
+      if (!tables.isEmpty()) {
+        return tables;
+      }
+    }
+    throw SqlState.UNDEFINED_OBJECT.error(
+        "constraint \"%s\" does not exist".formatted(constraint.name()));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.isochron.gateway.constraint;
 
 import io.isochron.catalog.state.Reference;
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
@@ -8,7 +9,6 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
-import io.isochron.executor.rows.KeyTable;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.executor.rows.Selection;
@@ -57,17 +57,30 @@ public record Departures(
    */
   Selection add(Vector keys, LongVector ops, Rows before, Rows after) {
     Selection had = Expressions.withoutNulls(before);
-    KeyTable numbers = new KeyTable(deleted.types());
-    int[] old = numbers.add(before);
-    int[] now = numbers.find(after);
+
     IntPredicate isDelete = at -> ops.get(had.get(at)) == ColumnIds.DELETE;
-    var _ = had.keep(isDelete.or(at -> old[had.get(at)] != now[had.get(at)]));
+    var _ = had.keep(isDelete.or(at -> isRewritten(before, after, had.get(at))));
     deleted.add(had.copy().keep(isDelete).of(before));
     updated.add(had.copy().keep(isDelete.negate()).of(before.beside(after)));
     if (deletedRows != null) {
       deletedRows.add(had.copy().keep(isDelete).of(before.beside(new Rows(before.count(), keys))));
     }
     return had;
+  }
+
+  /** As in PostgreSQL, 1.0 has changed if it becomes 1.00, though the two are equal. */
+  private static boolean isRewritten(Rows before, Rows after, int row) {
+    for (int i = 0; i < before.width(); i++) {
+      Vector now = after.column(i);
+      if (now.isNull(row)
+          || switch (before.column(i)) {
+            case LongVector old -> old.get(row) != ((LongVector) now).get(row);
+            case BytesVector old -> old.compare(row, (BytesVector) now, row) != 0;
+          }) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** One of its sets, for an action to follow. */

@@ -279,8 +279,8 @@ public final class RowWatch implements AutoCloseable {
       Constraint constraint = next.getKey();
       boolean isDue = mayChange(constraint.usedColumns()) && !next.getValue().isEmpty();
       if (constraint instanceof Constraint.Unique unique) {
-        finishUnique(unique, next.getValue(), isDue && !pending.isDeferred(unique));
-        isDue &= pending.isDeferred(unique);
+        finishUnique(unique, next.getValue(), isDue && !pending.isDeferred(table, unique));
+        isDue &= pending.isDeferred(table, unique);
       }
       if (isDue) {
         pending.add(new Item(table.id(), constraint, Cause.WRITTEN), next.getValue());

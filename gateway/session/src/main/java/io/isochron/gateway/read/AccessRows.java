@@ -35,7 +35,10 @@ record AccessRows(CatalogState state, Rights rights) {
                 .map(LogicalTable::latest)
                 .flatMap(it -> rows(Securable.table(it.id()), it.name(), it.droppedAt())),
             state.views().values().stream()
-                .flatMap(it -> rows(Securable.view(it.id()), it.name(), 0)))
+                .flatMap(it -> rows(Securable.view(it.id()), it.name(), 0)),
+            state.sequences().byName().values().stream()
+                .filter(it -> !state.access().on(it.securable()).given().isEmpty())
+                .flatMap(it -> rows(it.securable(), it.name(), 0)))
         .flatMap(rows -> rows);
   }
 

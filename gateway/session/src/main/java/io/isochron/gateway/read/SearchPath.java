@@ -52,6 +52,21 @@ public record SearchPath(
     return searched(it -> mayUse(state, it));
   }
 
+  /**
+   * The schemas in which a name is looked for. Refuses one that it names and the user cannot use.
+   */
+  public List<String> searchedFor(CatalogState state, TableName name) {
+    requireOwnDatabase(name);
+    if (name.schema() == null) {
+      return searched(state);
+    }
+    String schema = schemaNamed(name.schema());
+    if (!schema.equals(temporary.name()) && !mayUse(state, schema)) {
+      state.rights(user).require(Right.USAGE, state.access().schema(schema));
+    }
+    return List.of(schema);
+  }
+
   /** The schemas, existing or not, in which a relation would take a name away from a table. */
   public List<String> before(CatalogState state, TableName name, Table table) {
     String home = state.access().schemaOf(table.name());

@@ -14,6 +14,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
+import io.isochron.core.schema.ComputedDefault;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.VolatileFunction;
@@ -27,6 +28,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -152,8 +154,9 @@ public record VolatileCalls(SessionState session) {
    * Refuses unless the user has either right. Whoever may insert into a table has USAGE of its own.
    */
   private Sequence find(CatalogState state, String name, Right needed, Right orElse) {
+    boolean isOfDefault = name.startsWith(VolatileFunction.BY_ID);
     Sequence sequence =
-        name.startsWith(VolatileFunction.BY_ID)
+        isOfDefault
             ? state.sequences().byName().values().stream()
                 .filter(it -> name.equals(VolatileFunction.BY_ID + it.id()))
                 .findAny()
@@ -161,7 +164,9 @@ public record VolatileCalls(SessionState session) {
             : sequenceNamed(session, state, name);
     Rights rights = session.rights(state);
     if (!rights.has(orElse, sequence.securable())
-        && !(needed == Right.USAGE && mayInsertWith(sequence, rights))) {
+        && !(needed == Right.USAGE
+            && (mayInsertWith(sequence, rights)
+                || isOfDefault && mayUpdateIdentity(state, sequence, rights)))) {
       rights.require(needed, sequence.securable());
     }
     return sequence;
@@ -170,6 +175,16 @@ public record VolatileCalls(SessionState session) {
   private static boolean mayInsertWith(Sequence sequence, Rights rights) {
     Sequence.Owner owner = sequence.ownedBy();
     return owner != null && rights.has(Right.INSERT, Securable.table(owner.table()));
+  }
+
+  private static boolean mayUpdateIdentity(CatalogState state, Sequence sequence, Rights rights) {
+    Sequence.Owner owner = sequence.ownedBy();
+    return owner != null
+        && rights.has(Right.UPDATE, Securable.table(owner.table()))
+        && Optional.ofNullable(state.tables().get(owner.table()))
+            .map(it -> it.schema().defaults().get(owner.column()))
+            .filter(ComputedDefault::isIdentity)
+            .isPresent();
   }
 
   /** Of version 4. */

@@ -1,11 +1,13 @@
 package io.isochron.gateway.session;
 
+import io.isochron.catalog.state.Table;
 import io.isochron.core.schema.Constraint;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +29,11 @@ public final class PendingChecks {
   /** A constraint of a table, to be checked for the values of a cause. */
   public record Item(int table, Constraint constraint, Cause cause) {}
 
-  /** What SET CONSTRAINTS has said: whether all are deferred, and whether some are, by name. */
-  record Modes(@Nullable Boolean all, Map<String, Boolean> named) {}
+  /** A constraint, by its table's stored name, which unlike its id outlasts a rebuild. */
+  public record Named(String table, String constraint) {}
+
+  /** What SET CONSTRAINTS has said: whether all are deferred, and whether some are. */
+  record Modes(@Nullable Boolean all, Map<Named, Boolean> named) {}
 
   /** How it stood at a savepoint, with the size of each set of values. */
   record Mark(Modes modes, Map<ValueSet, Integer> sizes) {}
@@ -71,10 +76,10 @@ public final class PendingChecks {
    *
    * @param keeps whether a ROLLBACK TO could undo what makes a deferrable one pass
    */
-  public void run(boolean alsoDeferred, boolean keeps, BiConsumer<Item, ValueSet> check) {
+  public void run(Predicate<Item> isDue, boolean keeps, BiConsumer<Item, ValueSet> check) {
     for (var rest = unchecked.entrySet().iterator(); rest.hasNext(); ) {
       var next = rest.next();
-      if (alsoDeferred || !isDeferred(next.getKey().constraint)) {
+      if (isDue.test(next.getKey())) {
         check.accept(next.getKey(), next.getValue());
         if (!keeps || next.getKey().constraint.timing() == Constraint.Timing.NOT_DEFERRABLE) {
           next.getValue().close();
@@ -84,17 +89,29 @@ public final class PendingChecks {
     }
   }
 
-  public boolean isDeferred(Constraint constraint) {
-    Boolean set = modes.named.getOrDefault(constraint.name(), modes.all);
+  /** The table is null if it has gone. */
+  public boolean isDeferred(@Nullable Table table, Constraint constraint) {
+    Boolean set =
+        table == null
+            ? modes.all
+            : modes.named.getOrDefault(new Named(table.name(), constraint.name()), modes.all);
     return constraint.timing() != Constraint.Timing.NOT_DEFERRABLE
         && (set == null ? constraint.timing() == Constraint.Timing.INITIALLY_DEFERRED : set);
   }
 
   /** For the constraints of some names, or for all if there is none. */
-  public void setDeferred(List<String> names, boolean deferred) {
-    Map<String, Boolean> named = new HashMap<>(modes.named);
+  public void setDeferred(List<Named> names, boolean deferred) {
+    Map<Named, Boolean> named = new HashMap<>(modes.named);
     names.forEach(name -> named.put(name, deferred));
     modes = names.isEmpty() ? new Modes(deferred, Map.of()) : new Modes(modes.all, named);
+  }
+
+  /** A constraint has got a name, from another or as a new one. Its items keep the former. */
+  public void noteNamed(Named name, @Nullable Named former) {
+    Map<Named, Boolean> named = new HashMap<>(modes.named);
+    Boolean mode = named.get(former);
+    named.compute(name, (_, _) -> mode);
+    modes = new Modes(modes.all, named);
   }
 
   Mark mark() {

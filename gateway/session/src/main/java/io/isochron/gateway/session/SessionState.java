@@ -89,6 +89,7 @@ public final class SessionState {
             startup.settings(),
             cluster::requireEngine,
             this::requireRole,
+            role -> role == null ? user.superuser() : stateAtHand().rights(role).isSuperuser(),
             tag -> definitions().over(cluster.catalog().state()).taggedDelta(tag),
             this::hasFixedMode);
     watchdog = new Watchdog(cluster, client);
@@ -115,9 +116,13 @@ public final class SessionState {
         : defaults.with(Setting.ROLE, "none");
   }
 
-  private void requireRole(String role) {
+  private CatalogState stateAtHand() {
     CatalogState known = cluster.catalog().state();
-    CatalogState state = transaction == null ? known : definitions().over(known).state();
+    return transaction == null ? known : definitions().over(known).state();
+  }
+
+  private void requireRole(String role) {
+    CatalogState state = stateAtHand();
     if (!state.access().users().containsKey(role)) {
       throw SqlState.INVALID_PARAMETER.error("role \"%s\" does not exist".formatted(role));
     }

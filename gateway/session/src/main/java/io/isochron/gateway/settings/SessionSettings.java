@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionSettings {
   private final Consumer<String> checkEngine;
   private final Consumer<String> checkRole;
+  private final Predicate<@Nullable String> isSuperuser;
   private final ToLongFunction<String> taggedDelta;
   private final BooleanSupplier hasFixedMode;
   private Settings atConnect;
@@ -25,6 +27,7 @@ public final class SessionSettings {
    *
    * @param checkEngine throws unless the cluster has an engine of that name
    * @param checkRole throws unless the user may take a role
+   * @param isSuperuser says that of a role, or for null of the user
    * @param taggedDelta gives a tag's delta, or throws
    * @param hasFixedMode whether it is too late for the transaction to change its isolation, or to
    *     stop being read-only
@@ -34,16 +37,18 @@ public final class SessionSettings {
       Map<String, String> startup,
       Consumer<String> checkEngine,
       Consumer<String> checkRole,
+      Predicate<@Nullable String> isSuperuser,
       ToLongFunction<String> taggedDelta,
       BooleanSupplier hasFixedMode) {
     this.hasFixedMode = hasFixedMode;
     this.taggedDelta = taggedDelta;
     this.checkEngine = checkEngine;
     this.checkRole = checkRole;
-    atConnect = initial;
-    afterRollback = initial;
-    afterCommit = initial;
-    current = initial;
+    this.isSuperuser = isSuperuser;
+    atConnect = with(initial, Setting.ROLE, initial.get(Setting.ROLE));
+    afterRollback = atConnect;
+    afterCommit = atConnect;
+    current = atConnect;
     startup.forEach(
         (name, value) -> {
 
@@ -109,10 +114,12 @@ public final class SessionSettings {
     }
     // A default counts from the next transaction on.
     Settings next =
-        (setting == Setting.DEFAULT_READ_ONLY || setting == Setting.DEFAULT_ISOLATION
+        with(
+            setting == Setting.DEFAULT_READ_ONLY || setting == Setting.DEFAULT_ISOLATION
                 ? keepingMode(current)
-                : current)
-            .with(setting, given);
+                : current,
+            setting,
+            given);
     if (setting == Setting.READ_ONLY
         && next.isInHotStandby()
         && !next.inHotStandby(false).isReadOnly()) {
@@ -137,14 +144,19 @@ public final class SessionSettings {
     }
     current = next;
     if (!local && setting != Setting.READ_ONLY && setting != Setting.ISOLATION) {
-      afterCommit = afterCommit.with(setting, given);
+      afterCommit = with(afterCommit, setting, given);
     }
+  }
+
+  private Settings with(Settings others, Setting setting, String value) {
+    Settings next = others.with(setting, value);
+    return setting == Setting.ROLE ? next.asSuperuser(isSuperuser.test(next.role())) : next;
   }
 
   /** As in PostgreSQL, the role stays. */
   public void resetAll() {
-    afterCommit = atConnect.with(Setting.ROLE, afterCommit.get(Setting.ROLE));
-    current = keepingMode(atConnect.with(Setting.ROLE, current.get(Setting.ROLE)));
+    afterCommit = with(atConnect, Setting.ROLE, afterCommit.get(Setting.ROLE));
+    current = keepingMode(with(atConnect, Setting.ROLE, current.get(Setting.ROLE)));
   }
 
   private Settings keepingMode(Settings others) {

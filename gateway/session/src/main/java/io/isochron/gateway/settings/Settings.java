@@ -53,8 +53,13 @@ public final class Settings {
 
   /** Those of a new connection. */
   public static Settings initial(boolean superuser) {
-    return new Settings(
-        new EnumMap<>(Map.of(Setting.IS_SUPERUSER, superuser ? "on" : "off")), Map.of());
+    return new Settings(new EnumMap<>(Setting.class), Map.of()).asSuperuser(superuser);
+  }
+
+  Settings asSuperuser(boolean is) {
+    Map<Setting, String> next = new EnumMap<>(changed);
+    next.put(Setting.IS_SUPERUSER, is ? "on" : "off");
+    return new Settings(next, custom);
   }
 
   public Settings with(Setting setting, String value) {

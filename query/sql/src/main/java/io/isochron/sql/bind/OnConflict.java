@@ -137,8 +137,9 @@ final class OnConflict {
   }
 
   /**
-   * The rows for DO UPDATE: each proposed row, or its key's present row as SET changes it. A last
-   * value says whether to write it. The others are needed too, since their keys may be repeats.
+   * The rows for DO UPDATE: each proposed row, or its key's present row as SET changes it. The
+   * proposed row follows, and a last value says whether to write the first. The unwanted are needed
+   * too, since their keys may be repeats.
    */
   Relation update(Relation proposed, String alias, Binding binding) {
     tokens.expect("update");
@@ -225,6 +226,7 @@ final class OnConflict {
               List.of(offered.values().get(i), after.get(i)),
               before.get(i)));
     }
+    values.addAll(offered.values());
     values.add(written.column());
     return new Relation(Node.extend(offered.node(), List.of(written)), offered.names(), values);
   }
