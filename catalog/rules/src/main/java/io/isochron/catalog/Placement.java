@@ -28,10 +28,26 @@ public final class Placement {
   /** The machines without which a shard cannot be written. */
   public static final int FEWEST_MACHINES = 2;
 
+  /** Smallest first. A real server has users of its own, and gets only the tables that name it. */
+  private static final List<String> LENDING_ENGINES = List.of("column", "analytic", "row", "memory");
+
+  /**
+   * When a shard gets a copy in an engine that its table does not name. Its stages cannot be
+   * released until it has copies in two failure domains.
+   */
+  public enum Borrowing {
+    NEVER,
+    /** If its own engines have no place for it in a second domain. */
+    FOR_WANT_OF_NODES,
+    /** Also if the nodes that they have there are excluded or leaving. */
+    FOR_ABSENT_NODES_TOO
+  }
+
   private final Map<String, Node> nodes;
   private final FailureDomains domains;
   private final Set<String> excluded;
   private final Set<String> shunned;
+  private final Borrowing borrowing;
   private final Map<String, List<Node>> usable;
 
   /** A leaving node gets no copy. */
@@ -45,6 +61,12 @@ public final class Placement {
    */
   public Placement(
       Map<String, Node> nodes, FailureDomains domains, Set<String> excluded, Set<String> shunned) {
+    this(nodes, domains, excluded, shunned, Borrowing.NEVER);
+  }
+
+  public Placement(
+      Map<String, Node> nodes, FailureDomains domains, Set<String> excluded, Set<String> shunned, Borrowing borrowing) {
+    this.borrowing = borrowing;
     this.domains = domains;
     this.nodes = nodes;
     this.shunned = shunned;
@@ -77,6 +99,7 @@ public final class Placement {
   public List<Node> kept(List<String> copies, List<String> present) {
     Choice choice = new Choice(copies, present, _ -> true);
     choice.keepSpares();
+    choice.keepBorrowed();
     choice.keepLastResorts();
     return choice.chosen;
   }
@@ -100,7 +123,9 @@ public final class Placement {
     choice.fillEngines(table, loads);
     choice.keepSpares();
     choice.addMachines(table, loads);
-    choice.addDomain(table, loads);
+    choice.addDomain(choice.engines, table, loads);
+    choice.keepBorrowed();
+    choice.borrow(table, loads);
     choice.keepLastResorts();
     List<String> names = choice.chosen.stream().map(Node::name).toList();
     List<String> order = Stream.concat(present.stream(), names.stream()).distinct().toList();
@@ -136,6 +161,7 @@ public final class Placement {
     private final List<String> copies;
     private final List<String> engines;
     private final List<Node> latestFirst;
+    private final List<Node> borrowed;
     private final Predicate<Node> mayTake;
 
     Choice(List<String> copies, List<String> present, Predicate<Node> mayTake) {
@@ -144,11 +170,18 @@ public final class Placement {
       engines = copies.stream().distinct().toList();
       latestFirst =
           nodes(present.reversed()).stream().filter(node -> engines.contains(node.role())).toList();
+      borrowed = nodes(present.reversed()).stream().filter(node -> mayLend(node.role())).toList();
       for (Node node : latestFirst) {
         if (isUsable(node) && lacking(node.role()) > 0) {
           chosen.add(node);
         }
       }
+    }
+
+    private boolean mayLend(String engine) {
+      return borrowing != Borrowing.NEVER
+          && LENDING_ENGINES.contains(engine)
+          && !engines.contains(engine);
     }
 
     private int lacking(String engine) {
@@ -192,10 +225,24 @@ public final class Placement {
       }
     }
 
-    void addDomain(Table table, Loads loads) {
+    void addDomain(List<String> among, Table table, Loads loads) {
       if (!domains.keepSafe(chosen)) {
-        Stream<Node> candidates = engines.stream().flatMap(engine -> usable(engine).stream());
+        Stream<Node> candidates = among.stream().flatMap(engine -> usable(engine).stream());
         best(candidates.filter(this::isInSecondDomain), table, loads).ifPresent(chosen::add);
+      }
+    }
+
+    void keepBorrowed() {
+      keepSecondDomain(borrowed.stream().filter(Placement.this::isUsable).toList());
+    }
+
+    void borrow(Table table, Loads loads) {
+      if (borrowing == Borrowing.FOR_ABSENT_NODES_TOO || !domains.keepSafe(latestFirst)) {
+        for (String engine : LENDING_ENGINES) {
+          if (mayLend(engine)) {
+            addDomain(List.of(engine), table, loads);
+          }
+        }
       }
     }
 
@@ -210,6 +257,7 @@ public final class Placement {
       }
       keepUpTo(FEWEST_MACHINES, latestFirst);
       keepSecondDomain(latestFirst);
+      keepSecondDomain(borrowed);
     }
 
     private void keepSecondDomain(List<Node> holders) {

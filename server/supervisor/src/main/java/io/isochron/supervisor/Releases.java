@@ -120,14 +120,18 @@ final class Releases {
     return Math.min(Math.max(slowest, state.lastRecovery()), inTwoDomains);
   }
 
-  private Patience patience(CatalogState state) {
-    boolean crowded =
+  /** Whether the stages have outgrown a budget, so that writes will soon be held back. */
+  boolean isCrowded(CatalogState state) {
+    return
         state.stages().size() > settings.mostStages()
             || state.backlog().isCrowded()
             || state.nodes().values().stream()
                 .map(watch::report)
                 .anyMatch(report -> report != null && report.crowded());
-    if (!crowded) {
+  }
+
+  private Patience patience(CatalogState state) {
+    if (!isCrowded(state)) {
       crowdedSince = null;
       return Patience.EVERY_COPY;
     }

@@ -24,12 +24,14 @@ final class Repairs {
   private record Inputs(
       Map<String, Node> nodes,
       Set<String> lost,
+      Placement.Borrowing borrowing,
       SizeSurvey sizes,
       boolean areSizesCurrent,
       List<List<String>> layout) {}
 
   private final Watch watch;
   private final Sizes sizes;
+  private final Releases releases;
   private final Absences absences;
   private final Plan.Paces paces;
   private final Departures departures = new Departures();
@@ -37,7 +39,8 @@ final class Repairs {
   private Map<CopyId, Set<String>> replaced = Map.of();
   private @Nullable Inputs nothingDueUnder;
 
-  Repairs(SupervisorSettings settings, Scheduler scheduler, Watch watch, Sizes sizes) {
+  Repairs(SupervisorSettings settings, Scheduler scheduler, Watch watch, Sizes sizes, Releases releases) {
+    this.releases = releases;
     this.watch = watch;
     this.sizes = sizes;
     absences = new Absences(settings.healing(), watch);
@@ -56,7 +59,7 @@ final class Repairs {
       Plan plan =
           new Plan(
               state.tables().values(),
-              new Placement(state.nodes(), FailureDomains.of(state), inputs.lost, down(state)),
+              new Placement(state.nodes(), FailureDomains.of(state), inputs.lost, down(state), inputs.borrowing),
               inputs.sizes,
               new Room(inputs.sizes, state.nodes(), state.tables().values()),
               paces,
@@ -91,6 +94,9 @@ final class Repairs {
     return new Inputs(
         state.nodes(),
         absences.lost(state, survey),
+        releases.isCrowded(state)
+            ? Placement.Borrowing.FOR_ABSENT_NODES_TOO
+            : Placement.Borrowing.FOR_WANT_OF_NODES,
         survey,
         sizes.isCurrent(state.nodes()),
         layout);

@@ -72,7 +72,7 @@ public final class Supervisor {
     Consumer<Command> submit = command -> catalog.submit(command, scheduler.deadline(PATIENCE));
     Releases releases = new Releases(settings, scheduler, watch);
     Sizes sizes = new Sizes(anyWay, Duration.ofMinutes(1));
-    Repairs repairs = new Repairs(settings, scheduler, watch, sizes);
+    Repairs repairs = new Repairs(settings, scheduler, watch, sizes, releases);
     Scrub scrub = new Scrub(peers);
     Policies.start(peers, clock, isLeader);
 

@@ -1,5 +1,7 @@
 package io.isochron.simulation;
 
+import io.isochron.supervisor.SupervisorSettings;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,9 +71,6 @@ class ZoneLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a table's own engines get copies, so its stages are all that a second zone has",
-      withExceptions = AssertionError.class)
   void stagesAreReleasedThoughANewZoneLacksTheTablesEngines() {
     List<Long> staged = new ArrayList<>();
     Scene.play(
@@ -84,6 +83,89 @@ class ZoneLossTest {
           staged.addAll(scene.catalog.state().stages().keySet());
         });
     assertThat(staged).isEmpty();
+  }
+
+  @Test
+  void thatZoneThenHasTheWholeTableInAnotherEngine() {
+    Scene.play(
+        List.of("row", "column"),
+        node -> node.equals("analytic-3") ? "b" : "a",
+        scene -> {
+          scene.upsert(Scene.keys(100), 1000);
+          scene.await(() -> scene.catalog.state().stages().isEmpty());
+          scene.add("analytic", 3);
+          scene.upsert(Scene.keys(400), 1000);
+          scene.await(() -> scene.catalog.state().stages().isEmpty());
+          List<String> versions = scene.versions("row", true);
+
+          List<String> zoneA = new ArrayList<>(scene.engineNodes());
+          zoneA.remove("analytic-3");
+          zoneA.forEach(scene::kill);
+          zoneA.forEach(node -> scene.node(node).disk.wipe());
+          zoneA.forEach(node -> scene.restart(node, Scene.Setup.USUAL));
+
+          assertThat(scene.versions("row", true)).hasSize(500).isEqualTo(versions);
+        });
+  }
+
+  @Test
+  void aBorrowedCopyGoesOnceTheZoneHasOneOfTheTablesEngines() {
+    withABorrowedCopy(
+        scene -> {
+          scene.add("row", 3);
+          scene.await(() -> scene.catalog.state().copiesOn("analytic-3") == 0);
+          assertThat(shard(scene).holders()).contains("row-3");
+        });
+  }
+
+  @Test
+  void aBorrowedCopyDoesNotKeepItsNodeFromLeaving() {
+    withABorrowedCopy(
+        scene -> {
+          scene.kill("analytic-3");
+          scene.writes.run(new Command.RetireNode("analytic-3"), Scene.WAIT);
+          scene.await(() -> !scene.catalog.state().nodes().containsKey("analytic-3"));
+          assertThat(scene.versions("row", true)).hasSize(400);
+        });
+  }
+
+  private static void withABorrowedCopy(Consumer<Scene> test) {
+    Scene.play(
+        List.of("row", "column"),
+        node -> node.endsWith("-3") ? "b" : "a",
+        scene -> {
+          scene.add("analytic", 3);
+          scene.upsert(Scene.keys(400), 1000);
+          scene.await(() -> shard(scene).holders().contains("analytic-3"));
+          test.accept(scene);
+        });
+  }
+
+  @Test
+  void aCopyIsBorrowedForALostNodeOnlyOnceTheStagesPileUp() {
+    Duration soon = Duration.ofSeconds(10);
+    int mostStages = 3;
+    Scene.play(
+        List.of("row", "column"),
+        node -> node.equals("row-2") || node.equals("analytic-2") ? "b" : "a",
+        new SupervisorSettings(
+            new SupervisorSettings.Healing(soon, soon, 50_000_000), soon, mostStages, soon, 20_000_000),
+        scene -> {
+          scene.kill("row-2");
+          for (int write = 0; write < mostStages; write++) {
+            scene.upsert(Scene.keys(400), 100);
+          }
+          scene.clock.sleep(Duration.ofMinutes(1));
+          assertThat(scene.catalog.state().copiesOn("analytic-2")).isZero();
+
+          scene.upsert(Scene.keys(400), 1000);
+          scene.await(() -> scene.catalog.state().stages().size() <= mostStages);
+          assertThat(shard(scene).holders()).contains("analytic-2");
+
+          scene.restart("row-2", Scene.Setup.USUAL);
+          scene.await(() -> scene.catalog.state().copiesOn("analytic-2") == 0);
+          assertThat(scene.versions("row-2", true)).hasSize(1600);
+        });
   }
 
   @Test
