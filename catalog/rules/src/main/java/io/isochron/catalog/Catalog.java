@@ -85,19 +85,36 @@ public interface Catalog {
     return OptionalLong.empty();
   }
 
+  /** What a state is proven to be good for. Each includes those before it. */
+  enum Scope {
+    /** It has every change that a client has been told of, but perhaps for small commits. */
+    PAST_DELTAS,
+    /** It is what {@link Catalog#freshForReads} gives. */
+    TABLES,
+    /** It is {@link Catalog#fresh}. */
+    EVERYTHING;
+
+    public boolean includes(Scope other) {
+      return compareTo(other) >= 0;
+    }
+  }
+
+  record Proven(CatalogState state, Scope scope) {}
+
   /**
-   * A state with every change that a client has been told of, but perhaps for small commits.
-   *
-   * @param isLatest whether it is also {@link #fresh}
+   * As {@link #fresh}, but rather than wait for a leader it gives a state that is proven only for
+   * {@link Scope#TABLES}.
    */
-  record Proven(CatalogState state, boolean isLatest) {}
+  default CompletableFuture<Proven> provenForTables(Duration limit) {
+    return fresh(limit).thenApply(state -> new Proven(state, Scope.EVERYTHING));
+  }
 
   /**
    * For a gateway's read of a delta that it names. It is {@link #fresh} if the catalog answers
    * soon, and otherwise needs every other gateway. Does not block.
    */
   default CompletableFuture<Proven> provenForPast(Duration limit) {
-    return fresh(limit).thenApply(state -> new Proven(state, true));
+    return provenForTables(limit);
   }
 
   /** As {@link #freshForReads}, but fails as soon as {@link #provenForPast} may do better. */

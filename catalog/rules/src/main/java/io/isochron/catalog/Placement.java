@@ -29,7 +29,8 @@ public final class Placement {
   public static final int FEWEST_MACHINES = 2;
 
   /** Smallest first. A real server has users of its own, and gets only the tables that name it. */
-  private static final List<String> LENDING_ENGINES = List.of("column", "analytic", "row", "memory");
+  private static final List<String> LENDING_ENGINES =
+      List.of("column", "analytic", "row", "memory");
 
   /**
    * When a shard gets a copy in an engine that its table does not name. Its stages cannot be
@@ -65,7 +66,11 @@ public final class Placement {
   }
 
   public Placement(
-      Map<String, Node> nodes, FailureDomains domains, Set<String> excluded, Set<String> shunned, Borrowing borrowing) {
+      Map<String, Node> nodes,
+      FailureDomains domains,
+      Set<String> excluded,
+      Set<String> shunned,
+      Borrowing borrowing) {
     this.borrowing = borrowing;
     this.domains = domains;
     this.nodes = nodes;

@@ -77,7 +77,7 @@ final class LaggingCatalog implements Catalog {
   @Override
   public CompletableFuture<Proven> provenForPast(Duration limit) {
     return lacksMajority
-        ? CompletableFuture.completedFuture(new Proven(state(), false))
+        ? CompletableFuture.completedFuture(new Proven(state(), Scope.PAST_DELTAS))
         : Catalog.super.provenForPast(limit);
   }
 

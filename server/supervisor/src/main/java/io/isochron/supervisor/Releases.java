@@ -122,12 +122,11 @@ final class Releases {
 
   /** Whether the stages have outgrown a budget, so that writes will soon be held back. */
   boolean isCrowded(CatalogState state) {
-    return
-        state.stages().size() > settings.mostStages()
-            || state.backlog().isCrowded()
-            || state.nodes().values().stream()
-                .map(watch::report)
-                .anyMatch(report -> report != null && report.crowded());
+    return state.stages().size() > settings.mostStages()
+        || state.backlog().isCrowded()
+        || state.nodes().values().stream()
+            .map(watch::report)
+            .anyMatch(report -> report != null && report.crowded());
   }
 
   private Patience patience(CatalogState state) {

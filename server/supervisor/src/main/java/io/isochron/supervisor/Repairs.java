@@ -39,7 +39,12 @@ final class Repairs {
   private Map<CopyId, Set<String>> replaced = Map.of();
   private @Nullable Inputs nothingDueUnder;
 
-  Repairs(SupervisorSettings settings, Scheduler scheduler, Watch watch, Sizes sizes, Releases releases) {
+  Repairs(
+      SupervisorSettings settings,
+      Scheduler scheduler,
+      Watch watch,
+      Sizes sizes,
+      Releases releases) {
     this.releases = releases;
     this.watch = watch;
     this.sizes = sizes;
@@ -59,7 +64,12 @@ final class Repairs {
       Plan plan =
           new Plan(
               state.tables().values(),
-              new Placement(state.nodes(), FailureDomains.of(state), inputs.lost, down(state), inputs.borrowing),
+              new Placement(
+                  state.nodes(),
+                  FailureDomains.of(state),
+                  inputs.lost,
+                  down(state),
+                  inputs.borrowing),
               inputs.sizes,
               new Room(inputs.sizes, state.nodes(), state.tables().values()),
               paces,

@@ -1,11 +1,13 @@
 package io.isochron.simulation;
 
+import io.isochron.catalog.machine.Bookkeeping;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.recovery.KeptLog;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -304,8 +307,13 @@ final class IdealLog {
         if (entry.bytes() == null) {
           replica.skip(offset + applied);
         } else {
+          CatalogState before = replica.state();
           Outcome outcome =
               replica.apply(entry.term(), offset + applied, entry.bytes(), offset + applied);
+          Request request = Entry.decode(entry.bytes()).request();
+          if (Bookkeeping.includes(request) && !replica.state().readsAs(before)) {
+            throw new AssertionError("what counts as bookkeeping has changed a read: " + request);
+          }
           referee.applied(entry.bytes(), entry.at(), replica.state());
           if (entry.by() == this) {
             entry.outcome().complete(outcome);
@@ -356,11 +364,22 @@ final class IdealLog {
 
     @Override
     public boolean isQuietAfter(long index) {
+      return hasOnlyAfter(index, _ -> false);
+    }
+
+    @Override
+    public Set<String> votersIfOnlyAfter(long index, Predicate<Entry> isAllowed) {
+      return hasOnlyAfter(index, bytes -> isAllowed.test(Entry.decode(bytes)))
+          ? seats.keySet()
+          : Set.of();
+    }
+
+    private boolean hasOnlyAfter(long index, Predicate<byte[]> isAllowed) {
       return !seat.strays
           && offset + seat.held >= index
           && index >= offset
           && entries.subList((int) (index - offset), seat.held).stream()
-              .allMatch(it -> it.bytes() == null);
+              .allMatch(it -> it.bytes() == null || isAllowed.test(it.bytes()));
     }
   }
 }

@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a gateway still reads when it cannot reach a majority of the catalog. */
@@ -188,26 +190,79 @@ class NoMajorityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the catalog's leader finds the delta of a time",
-      withExceptions = AssertionError.class)
   void aPastTimeIsReadWithoutAMajority() {
-    List<String> answers = new ArrayList<>();
+    aPastTimeIsReadAfter(() -> cut(reader, members));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anyOneMemberIsEnoughToFindATime(int left) {
+    List<SimNode> lost = new ArrayList<>(members);
+    lost.remove(left);
+    aPastTimeIsReadAfter(() -> lost.forEach(member -> member.crash(SimDisk.Crash.PROCESS)));
+  }
+
+  private void aPastTimeIsReadAfter(Runnable fault) {
     play(
         () -> {
-          String query =
-              "SELECT v FROM t FOR SYSTEM_TIME AS OF TIMESTAMPTZ '%s'"
-                  .formatted(
-                      sql.runOn(reader, "SELECT committed_at::text FROM sys.deltas WHERE delta = 2")
-                          .getFirst());
-          var _ = sql.runOn(reader, query);
-          cut(reader, members);
-          try {
-            answers.addAll(sql.runOn(reader, query));
-          } catch (IsochronException e) {
-            answers.add(e.getMessage());
-          }
+          String at = "SELECT v FROM t FOR SYSTEM_TIME AS OF TIMESTAMPTZ '%s'";
+          String stamp =
+              "SELECT (committed_at - INTERVAL '%d microseconds')::text FROM sys.deltas WHERE delta = %d";
+          String second = sql.runOn(reader, stamp.formatted(0, 2)).getFirst();
+          String beforeThird = sql.runOn(reader, stamp.formatted(1, 3)).getFirst();
+          fault.run();
+
+          assertThat(sql.runOn(reader, at.formatted(second))).containsExactly("20");
+          assertThat(sql.runOn(reader, at.formatted(beforeThird))).containsExactly("20");
+          requireRefused(at.formatted("2999-01-01"), SqlState.UNAVAILABLE);
+          requireRefused(at.formatted(second) + " UNION ALL SELECT v FROM t", SqlState.UNAVAILABLE);
         });
-    assertThat(answers).containsExactly("20");
+  }
+
+  @Test
+  void aMemberThatLacksTheDeltasOfATimeDoesNotAnswerForIt() {
+    play(
+        () -> {
+          List<SimNode> ahead = new ArrayList<>(members);
+          SimNode behind = aFollower();
+          ahead.remove(behind);
+          cluster.log.cutOff(behind.name(), true);
+          sql.runOn(reader, "UPSERT INTO t VALUES (1, 40)");
+          sql.runOn(reader, "UPSERT INTO t VALUES (1, 50)");
+          List<String> stamps =
+              sql.runOn(reader, "SELECT committed_at::text FROM sys.deltas ORDER BY delta");
+          ahead.forEach(member -> member.crash(SimDisk.Crash.PROCESS));
+
+          String at = "SELECT v FROM t FOR SYSTEM_TIME AS OF TIMESTAMPTZ '%s'";
+          assertThat(sql.runOn(reader, at.formatted(stamps.get(1)))).containsExactly("20");
+          requireRefused(at.formatted(stamps.get(3)), SqlState.UNAVAILABLE);
+        });
+  }
+
+  private SimNode aFollower() {
+    return members.stream()
+        .filter(it -> !it.name().equals(cluster.log.leader()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void withoutALeaderTablesAreReadThoughAWriteHasOpenedUnheard() {
+    play(
+        () -> {
+          cut(reader, members);
+          clock.start(() -> sql.runOn(other, "BEGIN; LOCK TABLE t; SELECT pg_sleep(500)"));
+          clock.sleep(Duration.ofMillis(500));
+          members.forEach(member -> cluster.log.cutOff(member.name(), true));
+          members.stream()
+              .filter(it -> it.name().equals(cluster.log.leader()))
+              .forEach(leader -> leader.crash(SimDisk.Crash.PROCESS));
+          cluster.network.heal();
+
+          assertThat(sql.runOn(reader, "SELECT v FROM t WHERE k = 1")).containsExactly("30");
+          assertThat(sql.runOn(reader, "SELECT sum(v) FROM t")).containsExactly("30");
+          requireRefused("SELECT count(*) FROM sys.writes", SqlState.UNAVAILABLE);
+          requireRefused("SELECT count(*) FROM t, sys.writes", SqlState.UNAVAILABLE);
+        });
   }
 }

@@ -57,9 +57,17 @@ enum Plant {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The proxy returns it.
     Catalog in(Catalog catalog) {
+      Catalog forQueries =
+          intercept(
+              Catalog.class,
+              catalog,
+              "provenForTables",
+              (_, _) ->
+                  CompletableFuture.completedFuture(
+                      new Catalog.Proven(catalog.state(), Catalog.Scope.EVERYTHING)));
       return intercept(
           Catalog.class,
-          catalog,
+          forQueries,
           "fresh",
           (_, _) -> CompletableFuture.completedFuture(catalog.state()));
     }

@@ -1,23 +1,22 @@
 package io.isochron.simulation;
 
-import io.isochron.supervisor.SupervisorSettings;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Shard;
+import io.isochron.supervisor.SupervisorSettings;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimWorld;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Losing zones. In the scenes, zone b has the analytic nodes, and zone a a shard's first three
@@ -149,7 +148,11 @@ class ZoneLossTest {
         List.of("row", "column"),
         node -> node.equals("row-2") || node.equals("analytic-2") ? "b" : "a",
         new SupervisorSettings(
-            new SupervisorSettings.Healing(soon, soon, 50_000_000), soon, mostStages, soon, 20_000_000),
+            new SupervisorSettings.Healing(soon, soon, 50_000_000),
+            soon,
+            mostStages,
+            soon,
+            20_000_000),
         scene -> {
           scene.kill("row-2");
           for (int write = 0; write < mostStages; write++) {

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
@@ -67,6 +69,9 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   /** How many elections in a row a quiet log may show. It bounds the work of a probe. */
   private static final int MOST_NO_OPS = 8;
+
+  /** The same bound for entries of any kind. A node that follows the feed lacks far fewer. */
+  private static final int LONGEST_TAIL = 256;
 
   private static final Duration LONGEST_ALONE = Duration.ofSeconds(3);
   private static final Duration HANDOVER = Duration.ofSeconds(2);
@@ -480,26 +485,43 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public boolean isQuietAfter(long index) {
+    return endsIn(index, MOST_NO_OPS, RatisLog::isNoOp);
+  }
+
+  @Override
+  public Set<String> votersIfOnlyAfter(long index, Predicate<Entry> isAllowed) {
+    ProbeReply.Electorate voters = voters().names();
+    Predicate<LogEntryProto> passes =
+        entry ->
+            entry.hasStateMachineLogEntry()
+                ? isAllowed.test(
+                    Entry.decode(entry.getStateMachineLogEntry().getLogData().toByteArray()))
+                : isNoOp(entry);
+    return voters.former().isEmpty() && endsIn(index, LONGEST_TAIL, passes)
+        ? voters.current()
+        : Set.of();
+  }
+
+  /** Whether the log reaches an index, and has at most so many entries after it, which all pass. */
+  private boolean endsIn(long index, int most, Predicate<LogEntryProto> passes) {
     return whileOpen(
         () -> {
           RaftLog log = division.getRaftLog();
           TermIndex logged = log.getLastEntryTermIndex();
           // Read second, since installing a snapshot raises it before it empties the log.
           long last = Math.max(logged == null ? 0 : logged.getIndex(), log.getLastCommittedIndex());
-          boolean quiet = index <= last && last - index <= MOST_NO_OPS;
+          boolean quiet = index <= last && last - index <= most;
           for (long next = index + 1; quiet && next <= last; next++) {
-            quiet = isNoOp(log, next);
+            LogEntryProto entry = log.get(next);
+            quiet = entry != null && passes.test(entry);
           }
           return quiet;
         });
   }
 
   /** A term begins with its voters logged again. A change of voters begins with both halves. */
-  private static boolean isNoOp(RaftLog log, long index) throws IOException {
-    LogEntryProto entry = log.get(index);
-    return entry != null
-        && entry.hasConfigurationEntry()
-        && entry.getConfigurationEntry().getOldPeersCount() == 0;
+  private static boolean isNoOp(LogEntryProto entry) {
+    return entry.hasConfigurationEntry() && entry.getConfigurationEntry().getOldPeersCount() == 0;
   }
 
   private Position last() {

@@ -9,7 +9,6 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.ProbeReply;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Futures;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The probe against real members. A member that is cut off goes on believing that it leads. */
 @Timeout(180)
@@ -141,23 +139,67 @@ class FreshnessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "any entry that the reader has not heard of is taken for a commit",
-      withExceptions = IsochronException.class)
   void readsGoOnWithNoLeaderAfterAnEntryThatIsNoCommit() {
     try (Members members = new Members(root, THREE, 1000).form()) {
       Catalog reader = members.join("gateway-1");
       Catalog writer = members.join("gateway-2");
       long deltas = members.commit(writer, 1);
       settle(members, reader, THREE);
-      members.cut("gateway-1", THREE);
-      writer.submit(new Command.Tick(), members.deadline());
-      THREE.forEach(member -> members.cut(member, THREE));
-      members.await("nobody leads", () -> THREE.stream().noneMatch(members::leads));
-      THREE.forEach(member -> members.mend("gateway-1", member));
+      loseLeaderAfterUnheard(members, () -> writer.submit(new Command.Tick(), members.deadline()));
 
-      assertThat(Futures.join(reader.fresh(Duration.ofSeconds(1))).lastDelta()).isEqualTo(deltas);
+      assertThat(Futures.join(reader.freshForReads(PATIENCE)).lastDelta()).isEqualTo(deltas);
+      assertThat(Futures.join(reader.freshForTable(1, PATIENCE)).delta()).isEqualTo(deltas);
+      Catalog.Proven proven = Futures.join(reader.provenForTables(PATIENCE));
+      assertThat(proven.state().lastDelta()).isEqualTo(deltas);
+      assertThat(proven.scope()).isEqualTo(Catalog.Scope.TABLES);
+      assertCannotTell(reader);
     }
+  }
+
+  @Test
+  void aCommitAmongSuchEntriesIsNotOverlooked() {
+    try (Members members = new Members(root, THREE, 1000).form()) {
+      Catalog reader = members.join("gateway-1");
+      Catalog writer = members.join("gateway-2");
+      members.commit(writer, 1);
+      settle(members, reader, THREE);
+      loseLeaderAfterUnheard(
+          members,
+          () -> {
+            members.cut(without(THREE, members.leaderAmong(THREE)).getFirst(), THREE);
+            writer.submit(new Command.Tick(), members.deadline());
+            members.commit(writer, 1);
+            writer.submit(new Command.Tick(), members.deadline());
+          });
+
+      Duration limit = Duration.ofSeconds(1);
+      for (var read : List.of(reader.freshForReads(limit), reader.provenForTables(limit))) {
+        assertThatThrownBy(() -> Futures.join(read)).hasMessageContaining("did not confirm");
+      }
+    }
+  }
+
+  @Test
+  void aGatewayThatHasNeverProbedReadsWithNoLeader() {
+    try (Members members = new Members(root, THREE, 1000).form()) {
+      Catalog reader = members.join("gateway-1");
+      Catalog writer = members.join("gateway-2");
+      long deltas = members.commit(writer, 3);
+      settle(members, writer, THREE);
+      members.await("the feed has arrived", () -> reader.state().lastDelta() == deltas);
+      loseLeaderAfterUnheard(members, () -> {});
+
+      assertThat(Futures.join(reader.freshForReads(PATIENCE)).lastDelta()).isEqualTo(deltas);
+    }
+  }
+
+  /** The first gateway hears nothing of what is logged, and then reaches every member again. */
+  private static void loseLeaderAfterUnheard(Members members, Runnable logging) {
+    members.cut("gateway-1", THREE);
+    logging.run();
+    THREE.forEach(member -> members.cut(member, THREE));
+    members.await("nobody leads", () -> THREE.stream().noneMatch(members::leads));
+    THREE.forEach(member -> members.mend("gateway-1", member));
   }
 
   @Test

@@ -66,6 +66,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   private final MajorityProbe probe;
   private final FreshReads freshReads;
   private final PastReads pastReads;
+  private final TimeSearch timeSearch;
   private final Boot boot;
   private final NavigableSet<Long> unsettled = new TreeSet<>();
   private long nextSequence;
@@ -150,10 +151,12 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     probe = new MajorityProbe(network, scheduler, found, seeds, feed, link);
     freshReads = new FreshReads(probe, feed, network, scheduler);
     pastReads = new PastReads(network, scheduler, feed, freshReads, nodeName);
+    timeSearch = new TimeSearch(network, feed);
     poller = new Poller(network, scheduler, feed, link, found, nodeName);
     poller.start();
     boot = start(nodeName, address, heapBytes);
     follower.guard(boot);
+    timeSearch.serve();
     network.serve(CatalogMethods.PREVIEW, feed::preview);
     network.serve(CatalogMethods.KNOWN, _ -> CompletableFuture.completedFuture(feed.known(found)));
     network.serve(
@@ -285,6 +288,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Proven> provenForTables(Duration limit) {
+    return freshReads.provenForTables(limit);
+  }
+
+  @Override
   public CompletableFuture<Proven> provenForPast(Duration limit) {
     return pastReads.prove(limit);
   }
@@ -350,12 +358,20 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   @Override
   public long deltaAt(Instant time, Deadline deadline) {
     // Messages cannot carry every instant, and no delta is stamped before 1970.
-    return time.isBefore(Instant.EPOCH)
-        ? 0
-        : search(new Query.LastBy(time), deadline).deltas().stream()
-            .mapToLong(DeltaRecord::delta)
-            .findFirst()
-            .orElse(0);
+    return time.isBefore(Instant.EPOCH) ? 0 : persist(() -> askDeltaAt(time), deadline);
+  }
+
+  /** The others are asked only if the leader fails to answer soon. */
+  private CompletableFuture<Long> askDeltaAt(Instant time) {
+    Search search = new Search(follower.known(clusterId), new Query.LastBy(time));
+    CompletableFuture<Long> ofLeader =
+        leader
+            .call(CatalogMethods.HISTORY, search, ATTEMPT)
+            .thenApply(found -> found.deltas().isEmpty() ? 0 : found.deltas().getFirst().delta());
+    return scheduler.awaitDone(ofLeader, FreshReads.LEADERLESS_AFTER)
+            && !ofLeader.isCompletedExceptionally()
+        ? ofLeader
+        : timeSearch.deltaAt(time, boot, ofLeader);
   }
 
   @Override
@@ -374,7 +390,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   }
 
   private <Q, R> R ask(Method<Q, R> method, Q request, Deadline deadline) {
-    return retry(() -> leader.call(method, request, ATTEMPT), deadline)
+    return persist(() -> leader.call(method, request, ATTEMPT), deadline);
+  }
+
+  private <R> R persist(Supplier<CompletableFuture<R>> attempt, Deadline deadline) {
+    return retry(attempt, deadline)
         .orElseThrow(
             () ->
                 SqlState.UNAVAILABLE.error(

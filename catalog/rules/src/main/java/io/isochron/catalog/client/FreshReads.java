@@ -1,6 +1,8 @@
 package io.isochron.catalog.client;
 
 import io.isochron.catalog.Catalog.Latest;
+import io.isochron.catalog.Catalog.Proven;
+import io.isochron.catalog.Catalog.Scope;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.RecentChanges;
@@ -44,10 +46,14 @@ final class FreshReads {
   /** How often reads that still wait are checked for again, or timed out. */
   private static final Duration SWEEP = Duration.ofMillis(5);
 
+  /** Reads that have waited this long are also checked for without a leader, and as often. */
+  static final Duration LEADERLESS_AFTER = Duration.ofMillis(25);
+
   /**
    * Reads with the same limit that arrived between the same two checks share their futures.
    *
-   * @param unheard completes first, if they have a proof but the feed is behind it
+   * @param unheard completes first, if it is proven which tables have changed, but they still lack
+   *     their state
    */
   private record Group(
       long firstCheck,
@@ -81,6 +87,7 @@ final class FreshReads {
 
   private final AtomicReference<Check> next = new AtomicReference<>(new Check(0));
   private volatile long checkedAt;
+  private volatile long tablesCheckedAt;
   private volatile Gateways gateways = new Gateways(Map.of(), 0);
 
   FreshReads(Freshness freshness, CatalogMirror follower, Network network, Scheduler clock) {
@@ -89,12 +96,27 @@ final class FreshReads {
     this.network = network;
     this.clock = clock;
     checkedAt = clock.nanoTime() - SWEEP.toNanos();
+    tablesCheckedAt = checkedAt;
     forAll = new Waiters();
     forReads = new Waiters();
   }
 
   CompletableFuture<CatalogState> fresh(Duration limit) {
     return await(forAll.own.get(), limit).fresh;
+  }
+
+  CompletableFuture<Proven> provenForTables(Duration limit) {
+    Group group = await(forAll.own.get(), limit);
+    CompletableFuture<Proven> proven =
+        group.fresh.thenApply(it -> new Proven(it, Scope.EVERYTHING));
+    var _ =
+        group.unheard.thenAccept(
+            changes -> {
+              if (changes.tables() == 0) {
+                proven.complete(new Proven(follower.state(), Scope.TABLES));
+              }
+            });
+    return proven;
   }
 
   CompletableFuture<CatalogState> freshForReads(Duration limit) {
@@ -194,6 +216,20 @@ final class FreshReads {
             forReads.onEachQueue(number, queue -> queue.tell(number, proof.changes()));
           }
           forAll.serveOnceAt(proof.index(), number);
+        },
+        _ -> {});
+  }
+
+  /** Serves the reads that arrived before the last check began, and so before this one. */
+  private void checkTables(long now) {
+    tablesCheckedAt = now;
+    long number = next.get().number - 1;
+    Futures.when(
+        freshness.checkTables(),
+        state -> {
+          RecentChanges none = new RecentChanges(state.lastDelta(), 0);
+          forReads.onEachQueue(number, queue -> queue.serve(number));
+          forAll.onEachQueue(number, queue -> queue.tell(number, none));
         },
         _ -> {});
   }
@@ -320,17 +356,22 @@ final class FreshReads {
       List<Group> late = new ArrayList<>();
       long now = clock.nanoTime();
       boolean stillWaiting;
+      long waited;
       synchronized (this) {
         waiting.removeIf(group -> now - group.since >= group.limit.toNanos() && late.add(group));
         noteOldest();
         sweepDue = false;
         stillWaiting = !waiting.isEmpty();
+        waited = stillWaiting ? now - waiting.element().since : 0;
         if (stillWaiting) {
           sweepSoon();
         }
       }
       if (stillWaiting && now - checkedAt >= Math.max(SWEEP.toNanos() / 2, leastGapNanos())) {
         begin(next.get());
+      }
+      if (Math.min(waited, now - tablesCheckedAt) >= LEADERLESS_AFTER.toNanos()) {
+        checkTables(now);
       }
       for (Group group : late) {
         group.fresh.completeExceptionally(

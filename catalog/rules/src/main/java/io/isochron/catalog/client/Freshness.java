@@ -1,5 +1,6 @@
 package io.isochron.catalog.client;
 
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.RecentChanges;
 import java.util.concurrent.CompletableFuture;
 
@@ -27,6 +28,14 @@ interface Freshness {
    * without waiting for it.
    */
   CompletableFuture<Proof> check();
+
+  /**
+   * Gives the node's present state if every table reads there as in the latest. It needs no leader,
+   * and is otherwise like {@link #check}.
+   */
+  default CompletableFuture<CatalogState> checkTables() {
+    return new CompletableFuture<>();
+  }
 
   /** The read index of a proof that takes no message and no wait, or else {@link #UNKNOWN}. */
   default long readIndexNow() {

@@ -2,6 +2,7 @@ package io.isochron.catalog.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.ProbeReply;
@@ -115,6 +116,11 @@ final class MajorityProbe implements Freshness {
     }
     round.ask(arePrompt ? few : members());
     return round.fresh;
+  }
+
+  @Override
+  public CompletableFuture<CatalogState> checkTables() {
+    return new TailProbe(network, follower).check();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.isochron.catalog.client;
 
 import io.isochron.catalog.Catalog.Proven;
+import io.isochron.catalog.Catalog.Scope;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
@@ -75,18 +76,18 @@ final class PastReads {
             Futures.when(freshReads.fresh(PATIENCE), _ -> noteAnswer(), _ -> noteSilence());
             Optional<CatalogState> agreed = askGateways();
             if (agreed.isPresent()) {
-              return new Proven(agreed.get(), false);
+              return new Proven(agreed.get(), Scope.PAST_DELTAS);
             }
           }
-          CompletableFuture<CatalogState> fresh = freshReads.fresh(limit);
+          CompletableFuture<Proven> fresh = freshReads.provenForTables(limit);
           while (!scheduler.awaitDone(fresh, PATIENCE)) {
             Optional<CatalogState> agreed = askGateways();
             if (agreed.isPresent() && !fresh.isDone()) {
               noteSilence();
-              return new Proven(agreed.get(), false);
+              return new Proven(agreed.get(), Scope.PAST_DELTAS);
             }
           }
-          return new Proven(Futures.join(fresh), true);
+          return Futures.join(fresh);
         });
   }
 

@@ -3,22 +3,18 @@ package io.isochron.catalog.member;
 import io.isochron.catalog.LogZones;
 import io.isochron.catalog.client.Detours;
 import io.isochron.catalog.feed.Source;
-import io.isochron.catalog.history.History;
+import io.isochron.catalog.machine.Bookkeeping;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.ClockReading;
-import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.wire.CatalogMethods;
-import io.isochron.catalog.wire.CatalogMethods.Events;
-import io.isochron.catalog.wire.CatalogMethods.Found;
 import io.isochron.catalog.wire.CatalogMethods.Known;
 import io.isochron.catalog.wire.CatalogMethods.Leading;
 import io.isochron.catalog.wire.CatalogMethods.News;
 import io.isochron.catalog.wire.CatalogMethods.Proposal;
-import io.isochron.catalog.wire.CatalogMethods.Query;
 import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
 import io.isochron.core.error.IsochronException;
@@ -29,22 +25,15 @@ import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Answers {@link CatalogMethods} from a replica and its log. */
 public final class CatalogServer {
-  /** More than two members' readings of the agreed time can differ by. */
-  private static final Duration MOST_AHEAD = Duration.ofSeconds(3);
-
   private static final Duration SECOND_ZONE_WAIT = Duration.ofMillis(800);
 
   private record Attempt(long term, Object sender, long sequence) {}
@@ -56,6 +45,7 @@ public final class CatalogServer {
   private final AgreedTime clock;
   private final Scheduler scheduler;
   private final Source source;
+  private final HistoryAnswers history;
   private BooleanSupplier hasLoggedDoubts = () -> true;
 
   /** The replica must be that of the log, and of a cluster that has been formed. */
@@ -67,6 +57,8 @@ public final class CatalogServer {
     this.clock = clock;
     this.scheduler = scheduler;
     source = new Source(replica.feed(), scheduler);
+    history =
+        new HistoryAnswers(name, replica, clock, scheduler, () -> hasLoggedDoubts.getAsBoolean());
   }
 
   /** Before {@link #serve}, for a member that may have doubts which the log does not have yet. */
@@ -91,11 +83,15 @@ public final class CatalogServer {
     network.serve(
         CatalogMethods.STATE, wanted -> CompletableFuture.completedFuture(source.piece(wanted)));
     network.serve(CatalogMethods.PROBE, this::stand);
+    network.serve(CatalogMethods.TAIL, known -> asMember(known, () -> tailAfter(known)));
+    network.serve(
+        CatalogMethods.DELTA_AT, asked -> asMember(asked.known(), () -> history.deltaAt(asked)));
     network.serve(CatalogMethods.REPLICATED, this::replicated);
     network.serve(
-        CatalogMethods.HISTORY, search -> search(search.known(), () -> answer(search.query())));
+        CatalogMethods.HISTORY,
+        search -> search(search.known(), () -> history.answer(search.query())));
     network.serve(
-        CatalogMethods.EVENTS, after -> search(after.known(), () -> events(after.event())));
+        CatalogMethods.EVENTS, after -> search(after.known(), () -> history.events(after.event())));
     new StreamServer(replica.feed(), replica.history(), scheduler).serve(network);
     Detours.offer(network, replica::state);
   }
@@ -216,6 +212,18 @@ public final class CatalogServer {
             published.changesAfter(probe.stateIndex())));
   }
 
+  private CatalogMethods.Tail tailAfter(Known known) {
+    return new CatalogMethods.Tail(
+        name, log.votersIfOnlyAfter(known.index(), entry -> Bookkeeping.includes(entry.request())));
+  }
+
+  /** Answers only while this member's log runs, whether or not it leads. */
+  private <R> CompletableFuture<R> asMember(Known asker, Supplier<R> answer) {
+    requireCluster(asker.clusterId());
+    var _ = log.term();
+    return scheduler.compute(Scheduler.Pool.LOOKUP, answer);
+  }
+
   /**
    * Answers only if this member has led in one term throughout. As a follower it may apply an entry
    * before its leader has published that, and a probe would then miss what a client has been told.
@@ -246,67 +254,6 @@ public final class CatalogServer {
           }
           return scheduler.compute(Scheduler.Pool.LOOKUP, answer);
         });
-  }
-
-  private Events events(long after) {
-    return new Events(read(history -> history.eventsAfter(after, CatalogMethods.MOST_EVENTS)));
-  }
-
-  private Found answer(Query query) {
-    long latest = replica.state().lastDelta();
-    List<DeltaRecord> found = find(query);
-    if (query instanceof Query.LastBy(Instant time)) {
-      if (!hasLoggedDoubts.getAsBoolean()) {
-        throw SqlState.NODE_UNREACHABLE.error(name + " is logging its doubts about the clocks");
-      }
-      long last = found.isEmpty() ? 0 : found.getFirst().delta();
-      List<DeltaRecord> next = find(new Query.After(last, 1));
-      next.forEach(it -> requireStampedInThePast(it, time));
-      // A delta's own stamp names that delta, whatever the time was.
-      if (found.stream().noneMatch(it -> it.committedAt().equals(time))) {
-        Stream.concat(found.stream(), next.stream()).forEach(it -> requireUndisputed(it, time));
-      }
-    }
-    return new Found(found, !found.isEmpty() && found.getLast().delta() < latest);
-  }
-
-  /** A stamp that is yet to come does not say whether its delta had committed by a time. */
-  private void requireStampedInThePast(DeltaRecord delta, Instant time) {
-    if (delta.committedAt().isAfter(clock.instant().plus(MOST_AHEAD))) {
-      throw SqlState.UNAVAILABLE.error(
-          "cannot tell which delta was the latest at %s: delta %d is stamped %s, since the clocks of most catalog members were ahead; name a delta instead"
-              .formatted(time, delta.delta(), delta.committedAt()));
-    }
-  }
-
-  private void requireUndisputed(DeltaRecord delta, Instant time) {
-    if (replica.state().clocks().mayMisorder(delta.committedAt(), time)) {
-      throw SqlState.UNAVAILABLE.error(
-          "cannot tell which delta was the latest at %s: delta %d was stamped after the clocks of most catalog members, but not all, had stepped or drifted; name a delta instead, and see that their clocks agree"
-              .formatted(time, delta.delta()));
-    }
-  }
-
-  private List<DeltaRecord> find(Query query) {
-    return read(
-        history ->
-            switch (query) {
-              case Query.After after ->
-                  history.oneMessageAfter(
-                      after.delta(), Math.min(after.limit(), CatalogMethods.MOST_DELTAS));
-              case Query.Labelled labelled -> history.labelled(labelled.label()).stream().toList();
-              case Query.LastBy lastBy -> history.lastBy(lastBy.time()).stream().toList();
-            });
-  }
-
-  private <R> R read(Function<History, R> question) {
-    try {
-      return question.apply(replica.history());
-    } catch (IsochronException damage) {
-      // Another member takes over, and this one fetches the file when it starts again.
-      scheduler.halt(damage);
-      throw SqlState.NODE_UNREACHABLE.error(name + " has a damaged history", damage);
-    }
   }
 
   private void requireCluster(UUID clusterId) {

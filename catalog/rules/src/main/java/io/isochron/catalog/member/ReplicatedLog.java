@@ -4,7 +4,9 @@ import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A log that a majority agrees on, and that feeds each committed entry to a {@link Replica}. */
@@ -39,6 +41,14 @@ public interface ReplicatedLog {
    * change of voters after it. It may say no when in doubt.
    */
   boolean isQuietAfter(long index);
+
+  /**
+   * The latest voters, if no change of them is under way and the log, committed or not, reaches
+   * this index and has only allowed entries after it. Otherwise, or when in doubt, none.
+   */
+  default Set<String> votersIfOnlyAfter(long index, Predicate<Entry> isAllowed) {
+    return Set.of();
+  }
 
   /** At a leader, what every voter has. It may say less when in doubt, and does not block. */
   Replicated replicated();

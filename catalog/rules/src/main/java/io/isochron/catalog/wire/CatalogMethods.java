@@ -3,6 +3,7 @@ package io.isochron.catalog.wire;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Node;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,18 @@ public final class CatalogMethods {
   /** Answered by every member that has passed its start gate, whether or not it leads. */
   public static final Method<Probe, ProbeReply> PROBE =
       Method.of("catalog.probe", Lane.LOOKUP, Probe.class, ProbeReply.class);
+
+  /** The same members say what their logs hold after the caller's state. */
+  public static final Method<Known, Tail> TAIL =
+      Method.of("catalog.tail", Lane.CONTROL, Known.class, Tail.class);
+
+  /** They also give the last delta that had committed by a time, or 0, if they have come so far. */
+  public static final Method<TimeQuestion, Long> DELTA_AT =
+      Method.of("catalog.delta-at", Lane.CONTROL, TimeQuestion.class, Long.class);
+
+  /** Any node puts that question to the members, for one that reaches none. */
+  public static final Method<TimeQuestion, Long> ASK_DELTA_AT =
+      Method.of("catalog.ask-delta-at", Lane.CONTROL, TimeQuestion.class, Long.class);
 
   public static final Method<Search, Found> HISTORY =
       Method.of("catalog.history", Lane.CONTROL, Search.class, Found.class);
@@ -149,6 +163,18 @@ public final class CatalogMethods {
 
   /** Names the last place in the log that the caller knows to be committed, or 0, and its state. */
   public record Probe(UUID clusterId, long committed, long stateIndex) {}
+
+  /**
+   * The end of a member's log.
+   *
+   * @param voters empty unless the log reaches the caller's state, holds only bookkeeping after it,
+   *     and is in no change of voters
+   */
+  public record Tail(String member, Set<String> voters) {}
+
+  /** A time before the stamp of the asker's state, with what that state has to say on it. */
+  public record TimeQuestion(
+      Instant time, Boot asker, Known known, long lastDelta, ClockDoubts doubts) {}
 
   public record Proposal(UUID clusterId, Request request) {}
 

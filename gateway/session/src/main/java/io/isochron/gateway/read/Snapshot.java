@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Catalog.Scope;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -77,11 +79,11 @@ public final class Snapshot implements Tables {
   private @Nullable CatalogView catalog;
   private boolean checksRights = true;
 
-  /** Whether the statement only reads, and has needed nothing but deltas that are named. */
-  private boolean mayDoWithoutLatest;
+  /** What the statement has needed a state for so far. Only a query needs less than everything. */
+  private Scope needed = Scope.EVERYTHING;
 
-  /** Whether {@link #catalog} is only proven for those. */
-  private boolean lacksLatest;
+  /** What {@link #catalog} is good for. */
+  private Scope proven = Scope.EVERYTHING;
 
   private final Guesses guesses = new Guesses();
 
@@ -105,25 +107,25 @@ public final class Snapshot implements Tables {
 
   /** For a query, which goes on without a majority of the catalog if it names all its deltas. */
   public Snapshot forQuery() {
-    mayDoWithoutLatest = settings.write() == null && !session.transaction().holdsWrite();
+    if (settings.write() == null && !session.transaction().holdsWrite()) {
+      needed = Scope.PAST_DELTAS;
+    }
     return this;
   }
 
   /** Before a reference is resolved. Another may yet need the latest state. */
   private void fetchFor(Reference reference) {
-    boolean namesDelta =
-        reference.isLatest() ? delta != null : reference.period() != TableRef.Period.AS_OF_TIME;
-    if (namesDelta || reference.isLatest() && namesPlainView(reference)) {
+    if (!reference.isLatest() || delta != null || namesPlainView(reference)) {
       fetchForPast();
     } else {
-      requireLatest();
+      need(Scope.TABLES);
     }
   }
 
   /** Such a view needs the latest state only if its query does. */
   private boolean namesPlainView(Reference reference) {
     Set<String> known = session.cluster().catalog().state().views().keySet();
-    if (!mayDoWithoutLatest
+    if (needed != Scope.PAST_DELTAS
         || known.stream().noneMatch(it -> it.endsWith(reference.name().name()))) {
       return false;
     }
@@ -133,27 +135,36 @@ public final class Snapshot implements Tables {
   }
 
   void fetchForPast() {
-    if (catalog == null && mayDoWithoutLatest) {
-      Catalog.Proven proven =
-          session.cancellation().await(session.cluster().provenForPast(settings));
-      var _ = session.rights(proven.state());
-      catalog = CatalogView.of(proven.state());
-      lacksLatest = !proven.isLatest();
+    if (catalog == null && needed == Scope.PAST_DELTAS) {
+      var _ = take(session.cluster().provenForPast(settings));
     }
   }
 
-  private void requireLatest() {
-    mayDoWithoutLatest = false;
-    if (lacksLatest) {
-      catalog = null;
-      lacksLatest = false;
+  private void need(Scope scope) {
+    needed = needed.includes(scope) ? needed : scope;
+    if (!proven.includes(needed)) {
+      use(null);
     }
+  }
+
+  private CatalogView take(CompletableFuture<Catalog.Proven> proof) {
+    Catalog.Proven found = session.cancellation().await(proof);
+    var _ = session.rights(found.state());
+    proven = found.scope();
+    catalog = CatalogView.of(found.state());
+    return catalog;
+  }
+
+  /** Goes on with a state that is good for everything, or with none so far. */
+  private void use(@Nullable CatalogView latest) {
+    catalog = latest;
+    proven = Scope.EVERYTHING;
   }
 
   /** Only the latest state can show that a delta does not exist. */
   private void requireCommitted(long named) {
     fetchForPast();
-    (named > catalog().committed().lastDelta() ? committed() : catalog().committed())
+    (named > catalog().committed().lastDelta() ? latestTables() : catalog().committed())
         .requireCommitted(named);
   }
 
@@ -164,7 +175,10 @@ public final class Snapshot implements Tables {
   }
 
   private CatalogView catalog() {
-    if (catalog == null) {
+    // Only a fresh state shows that a session still has its advisory locks.
+    if (catalog == null && needed == Scope.TABLES && !session.advisoryLocks().holdsAny()) {
+      return take(session.cluster().provenForTables(settings));
+    } else if (catalog == null) {
       catalog = session.catalogView();
     }
     return catalog;
@@ -181,7 +195,13 @@ public final class Snapshot implements Tables {
 
   /** The latest state, without the transaction's definitions. */
   public CatalogState committed() {
-    requireLatest();
+    need(Scope.EVERYTHING);
+    return catalog().committed();
+  }
+
+  /** The same, as far as a read of a table can tell. */
+  private CatalogState latestTables() {
+    need(Scope.TABLES);
     return catalog().committed();
   }
 
@@ -234,7 +254,7 @@ public final class Snapshot implements Tables {
 
   /** A statement reads at its delta. */
   public void noteRead() {
-    if (delta != null || !lacksLatest) {
+    if (delta != null || proven.includes(Scope.TABLES)) {
       session.noteRead(delta(), settings);
     }
   }
@@ -244,7 +264,7 @@ public final class Snapshot implements Tables {
     Long fixed = session.transaction().snapshot();
     if (settings.delta() == null && fixed != null && !fixed.equals(delta)) {
       delta = fixed;
-      catalog = null;
+      use(null);
     }
   }
 
@@ -254,7 +274,7 @@ public final class Snapshot implements Tables {
 
   long delta() {
     if (delta == null) {
-      delta = committed().lastDelta();
+      delta = latestTables().lastDelta();
     }
     requireCommitted(delta);
     return delta;
@@ -314,7 +334,7 @@ public final class Snapshot implements Tables {
     Relation builtIn = BuiltIns.find(reference.name());
     if (builtIn != null) {
       session.searchPath().requireOwnDatabase(reference.name());
-      requireLatest();
+      need(Scope.EVERYTHING);
       return builtIn;
     }
     fetchFor(reference);
@@ -785,8 +805,9 @@ public final class Snapshot implements Tables {
       throw SqlState.INVALID_PARAMETER.error("cannot read at " + time + ", which is in the future");
     }
     if (!state().site().isCompleteAt(time)) {
+      var _ = committed();
       var _ = delta(); // The statement's own delta must not move with the state.
-      catalog = session.definitions().over(Replication.awaitCompleteAt(time, cluster, settings));
+      use(session.definitions().over(Replication.awaitCompleteAt(time, cluster, settings)));
     }
     state().gaps().requireKnownAt(time);
     return cluster.catalog().deltaAt(time, cluster.deadline(settings));
@@ -799,6 +820,6 @@ public final class Snapshot implements Tables {
     } catch (IsochronException e) {
       throw SqlState.UNAVAILABLE.error("the catalog did not answer within max_wait", e);
     }
-    catalog = session.definitions().over(session.cluster().catalog().state());
+    use(session.definitions().over(session.cluster().catalog().state()));
   }
 }

@@ -64,6 +64,11 @@ public record Cluster(
     return catalog.freshForTable(table, catalogWait(settings));
   }
 
+  /** As {@link #fresh}, or as {@link #freshForReads} while the catalog has no leader. */
+  public CompletableFuture<Catalog.Proven> provenForTables(Settings settings) {
+    return catalog.provenForTables(catalogWait(settings));
+  }
+
   /** For a read of a delta that is named. */
   public CompletableFuture<Catalog.Proven> provenForPast(Settings settings) {
     return catalog.provenForPast(catalogWait(settings));
