@@ -47,6 +47,23 @@ class QueuedStatementsTest extends GatewayTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP INDEX #_unique",
+        "DROP SEQUENCE #_numbers CASCADE",
+        "DROP TABLE #_new CASCADE",
+        "ALTER TABLE #_new DROP CONSTRAINT #_new_pkey CASCADE",
+        "ALTER TABLE #_new ALTER n TYPE TEXT"
+      })
+  void aDefinitionQueuesForATableThatItAltersWithoutNaming(String definition) throws Exception {
+    one.run(
+        "CREATE UNIQUE INDEX #_unique ON # (name); CREATE SEQUENCE #_numbers;"
+            + "ALTER TABLE # ALTER n SET DEFAULT nextval('#_numbers'), ADD p BIGINT REFERENCES #_new");
+    assertThat(behind("INSERT INTO # VALUES (9, 'z', 90)", definition)).isEqualTo("0");
+    assertThat(one.run("SELECT n FROM # WHERE id = 9")).isEqualTo("90");
+  }
+
   @Test
   void aDropSparesATableThatHasBeenRenamed() throws Exception {
     assertThat(behind(RENAME, "DROP TABLE IF EXISTS # PURGE")).isEqualTo("0");

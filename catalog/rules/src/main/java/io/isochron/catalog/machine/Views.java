@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Views, and what they forbid. They take no delta. */
@@ -41,7 +42,7 @@ final class Views {
       throw SqlState.INVALID_TABLE_DEFINITION.error(
           "view \"%s\" would read itself".formatted(view.name()));
     }
-    if (old != null && !beginsWith(view, old.columns())) {
+    if (old != null && !beginsWith(draft, view, old.columns())) {
       throw SqlState.INVALID_TABLE_DEFINITION.error(
           "a view's columns must keep their names, types and order, and can only be added to; drop \"%s\" first"
               .formatted(view.name()));
@@ -58,7 +59,8 @@ final class Views {
             || draft.views.values().stream()
                 .anyMatch(
                     read ->
-                        !beginsWith(read, create.planned().getOrDefault(read.name(), List.of())))
+                        !beginsWith(
+                            draft, read, create.planned().getOrDefault(read.name(), List.of())))
             || !draft.types.keySet().containsAll(view.types())
             || view.tags().entrySet().stream()
                 .anyMatch(tag -> draft.before.tag(tag.getKey()).delta() != tag.getValue())
@@ -121,8 +123,19 @@ final class Views {
     return id;
   }
 
-  private static boolean beginsWith(View view, List<Column> columns) {
-    return view.columns().stream().limit(columns.size()).toList().equals(columns);
+  private static boolean beginsWith(Draft draft, View view, List<Column> columns) {
+    return view.columns().size() >= columns.size()
+        && IntStream.range(0, columns.size())
+            .allMatch(i -> isSame(draft, view.columns().get(i), columns.get(i)));
+  }
+
+  /** A view's record keeps the name and labels that an enum had when the view was made. */
+  private static boolean isSame(Draft draft, Column one, Column other) {
+    return one.equals(other)
+        || draft.entryFormat >= 4
+            && one.name().equals(other.name())
+            && one.type().isArray() == other.type().isArray()
+            && one.type().scalar().isSameEnum(other.type().scalar());
   }
 
   private static long bytes(View view) {

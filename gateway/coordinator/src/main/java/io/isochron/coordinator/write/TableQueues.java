@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,12 @@ public final class TableQueues {
    * @param wanted those of the tables that the caller knows, and does not hold yet
    */
   public <T> T inTurn(List<Integer> wanted, Patience patience, Supplier<T> attempt) {
+    return inTurn(wanted, patience, _ -> {}, attempt);
+  }
+
+  /** The same, telling of each table that turns out to be busy. */
+  public <T> T inTurn(
+      List<Integer> wanted, Patience patience, IntConsumer busy, Supplier<T> attempt) {
     Waiter waiter = new Waiter(patience);
     try {
       wanted.stream().filter(this::isContended).findFirst().ifPresent(waiter::queueFor);
@@ -74,6 +81,7 @@ public final class TableQueues {
           if (table == null) {
             throw e;
           }
+          busy.accept(table.id());
           waiter.lost(table, e);
         }
       }

@@ -100,7 +100,9 @@ public final class Activity {
         state,
         withoutPassword(query),
         open == null ? 0 : open.writeId(),
-        open == null ? List.of() : open.awaited());
+        open == null || open.awaited().isEmpty()
+            ? session.definitions().awaited()
+            : open.awaited());
   }
 
   private static String withoutPassword(String sql) {

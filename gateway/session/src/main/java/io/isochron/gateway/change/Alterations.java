@@ -163,9 +163,7 @@ public final class Alterations {
   /** The primary key goes with any of its columns. */
   private void drop(String name, boolean cascade) {
     Column column = ConstraintDefinitions.column(table, name);
-    if (table.schema().visibleColumns().size() == 1) {
-      throw SqlState.NOT_SUPPORTED.error("a table without columns is not supported");
-    }
+    requireAnotherColumn(table);
     Alterations ofTable = this;
     if (table.schema().isKey(column)) {
       session.definitions().lockToDrop(List.of(table), view);
@@ -174,6 +172,12 @@ public final class Alterations {
       ofTable = new Alterations(session, locked(), held.table());
     }
     ofTable.change(new ColumnChange.Drop(name, cascade));
+  }
+
+  static void requireAnotherColumn(Table table) {
+    if (table.schema().visibleColumns().size() == 1) {
+      throw SqlState.NOT_SUPPORTED.error("a table without columns is not supported");
+    }
   }
 
   /** Drops the views and constraints that would go with a column. */

@@ -4,6 +4,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Comment;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.User;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.read.CatalogObjects;
@@ -12,6 +13,7 @@ import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.Statement;
+import java.util.List;
 
 /** COMMENT ON, which takes no delta. It blocks. */
 public final class CommentDefinitions {
@@ -47,6 +49,18 @@ public final class CommentDefinitions {
     }
     Definitions.submit(session, new Command.SetComment(thing, state.nameOf(thing), comment));
     return new Result.Completed("COMMENT");
+  }
+
+  /** What gives an index or a constraint its comments back, once it has been renamed. */
+  static List<Command.SetComment> following(
+      CatalogState before, Table table, String from, String to) {
+    Securable thing = Securable.table(table.id());
+    return before.comments().getOrDefault(thing, List.of()).stream()
+        .filter(it -> it.isOn(Comment.Part.INDEX, from) || it.isOn(Comment.Part.CONSTRAINT, from))
+        .map(
+            it ->
+                new Command.SetComment(thing, table.name(), new Comment(it.part(), to, it.text())))
+        .toList();
   }
 
   /** As in {@code pg_class}. */

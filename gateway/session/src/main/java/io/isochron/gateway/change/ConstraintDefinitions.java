@@ -2,6 +2,7 @@ package io.isochron.gateway.change;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.isochron.catalog.Command;
 import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
@@ -147,7 +148,9 @@ final class ConstraintDefinitions {
       throw SqlState.WRONG_OBJECT_TYPE.error(
           "\"%s\" is not a unique index of all the table's rows".formatted(using.index()));
     }
-    held.change(new ConstraintChange.Drop(index.name(), false));
+    // Foreign keys may rest on the index, so it goes only when its successor is there.
+    String aside = held.freeName(List.of(), "replaced");
+    held.change(new ConstraintChange.Rename(index.name(), aside));
     String name = requireNonNullElse(using.name(), index.name());
     List<String> columns =
         index.columns().stream().map(id -> held.schema().column(id).name()).toList();
@@ -156,6 +159,7 @@ final class ConstraintDefinitions {
             ? new ConstraintDefinition.PrimaryKey(name, columns)
             : new ConstraintDefinition.Unique(
                 name, columns, null, index.nullsDistinct(), false, index.timing()));
+    held.change(new ConstraintChange.Drop(aside, false));
   }
 
   private Constraint foreignKey(ConstraintDefinition.ForeignKey given) {
@@ -208,11 +212,14 @@ final class ConstraintDefinitions {
   }
 
   private void rename(String from, String to) {
+    List<Command.SetComment> comments =
+        CommentDefinitions.following(held.state(), held.table(), from, to);
     if (isKey(from) || named(from) instanceof Constraint.Unique) {
       renameIndexed(from, to);
     } else {
       held.change(new ConstraintChange.Rename(from, to));
     }
+    comments.forEach(held::submit);
   }
 
   /** Renames the primary key or a unique constraint, whose name is also that of an index. */

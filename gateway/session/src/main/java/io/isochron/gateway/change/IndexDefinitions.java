@@ -115,6 +115,7 @@ public final class IndexDefinitions {
                   new Command.DropIndexes(List.of(name)),
                   new Command.CreateIndex(table.id(), to, columns, index.where())));
     }
+    session.definitions().submit(CommentDefinitions.following(state, table, bare, statement.to()));
     return new Result.Completed("ALTER INDEX");
   }
 

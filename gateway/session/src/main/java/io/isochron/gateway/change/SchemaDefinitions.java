@@ -72,7 +72,15 @@ public final class SchemaDefinitions {
     List<Table> tables = living(view.state(), isInside);
     tables.forEach(table -> session.rights(view.state()).require(Right.OWNER, table));
     session.definitions().lockToDrop(tables, view);
-    return dropsOf(view.state(), isInside, session.user());
+    List<String> types = view.state().types().keySet().stream().filter(isInside).toList();
+    if (types.isEmpty()) {
+      return dropsOf(view.state(), isInside, session.user());
+    }
+    TypeDefinitions.dropDependents(session, view, types, isInside);
+    // Views may have gone with those. A table that has come since is not held, and must stay.
+    CatalogState after = session.definitions().known().state();
+    Predicate<String> isNew = it -> after.hasRelation(it) && !view.state().hasRelation(it);
+    return dropsOf(after, isInside.and(isNew.negate()), session.user());
   }
 
   private static List<Table> living(CatalogState state, Predicate<String> isInside) {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** CREATE, ALTER and DROP TYPE. They block. */
 public final class TypeDefinitions {
@@ -31,15 +32,17 @@ public final class TypeDefinitions {
   private final CatalogView view;
   private final CatalogState state;
 
-  private TypeDefinitions(SessionState session) {
+  private TypeDefinitions(SessionState session, CatalogView view) {
     this.session = session;
-    view = session.catalogView();
+    this.view = view;
     state = view.state();
   }
 
   public static Result run(SessionState session, TypeStatement statement) {
     session.definitions().takeLabel();
-    session.definitions().submit(new TypeDefinitions(session).commands(statement));
+    session
+        .definitions()
+        .submit(new TypeDefinitions(session, session.catalogView()).commands(statement));
     return new Result.Completed(
         statement instanceof TypeStatement.Create
             ? "CREATE TYPE"
@@ -72,13 +75,7 @@ public final class TypeDefinitions {
       }
       case TypeStatement.SetOwner(TableName name, String owner) ->
           List.of(new Command.ChangeType(find(name), new TypeChange.SetOwner(owner)));
-      case TypeStatement.Drop drop ->
-          drop.names().stream()
-              .map(this::find)
-              .distinct()
-              .filter(name -> !drop.ifExists() || state.types().containsKey(name))
-              .flatMap(name -> dropping(name, drop.cascade()).stream())
-              .toList();
+      case TypeStatement.Drop drop -> dropping(drop);
     };
   }
 
@@ -95,33 +92,64 @@ public final class TypeDefinitions {
     return List.of(new Command.ChangeType(name, change));
   }
 
-  private List<Command.Definition> dropping(String name, boolean cascade) {
-    List<Command.Definition> commands = new ArrayList<>();
-    if (cascade) {
-      List<String> views = viewsNaming(name);
-      if (!views.isEmpty()) {
-        commands.add(new Command.DropViews(views, true));
-      }
-      columnsOf(name)
-          .forEach(
-              (table, columns) -> {
-                session
-                    .definitions()
-                    .lockToDrop(List.of(requireNonNull(state.tables().get(table))), view);
-                columns.forEach(
-                    it ->
-                        commands.add(
-                            new Command.ChangeColumns(
-                                table,
-                                new ColumnChange.Drop(it.name(), true),
-                                session.user(),
-                                null)));
-              });
+  private List<Command.Definition> dropping(TypeStatement.Drop drop) {
+    List<String> names =
+        drop.names().stream()
+            .map(this::find)
+            .distinct()
+            .filter(name -> !drop.ifExists() || state.types().containsKey(name))
+            .toList();
+    if (drop.cascade()) {
+      dropDependents(session, view, names, _ -> false);
     } else {
-      requireNoView(name, "drop that view first, or add CASCADE");
+      names.forEach(it -> requireNoView(it, "drop that view first, or add CASCADE"));
     }
-    commands.add(new Command.ChangeType(name, new TypeChange.Drop()));
-    return commands;
+    return names.stream()
+        .<Command.Definition>map(it -> new Command.ChangeType(it, new TypeChange.Drop()))
+        .toList();
+  }
+
+  /**
+   * Drops the views and columns of some types.
+   *
+   * @param isGoing whether the caller is about to drop the whole table of a stored name
+   */
+  static void dropDependents(
+      SessionState session, CatalogView view, List<String> types, Predicate<String> isGoing) {
+    TypeDefinitions before = new TypeDefinitions(session, view);
+    Map<Integer, List<Column>> columns = new TreeMap<>();
+    for (String type : types) {
+      before
+          .columnsOf(type)
+          .forEach((id, some) -> columns.computeIfAbsent(id, _ -> new ArrayList<>()).addAll(some));
+    }
+    List<Table> tables =
+        columns.keySet().stream()
+            .map(id -> requireNonNull(before.state.tables().get(id)))
+            .filter(it -> !isGoing.test(it.name()))
+            .toList();
+    session.definitions().lockToDrop(tables, view);
+    List<String> views =
+        types.stream().flatMap(it -> before.viewsNaming(it).stream()).distinct().toList();
+    if (!views.isEmpty()) {
+      Definitions.submit(session, new Command.DropViews(views, true));
+    }
+    for (Table table : tables) {
+      HeldTable held = HeldTable.take(session, table);
+      List<Column> going = requireNonNull(columns.get(table.id()));
+      if (going.stream().anyMatch(table.schema()::isKey)) {
+        Rebuild.dropKey(held, true);
+      }
+      for (Column column : going) {
+        Alterations.requireAnotherColumn(held.table());
+        held.submit(
+            new Command.ChangeColumns(
+                held.table().id(),
+                new ColumnChange.Drop(column.name(), true),
+                session.user(),
+                null));
+      }
+    }
   }
 
   /** By the ids of living tables. */

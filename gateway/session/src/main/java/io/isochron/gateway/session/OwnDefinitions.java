@@ -8,6 +8,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.NameLock;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.TableQueues;
 import io.isochron.coordinator.write.Write;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -33,6 +34,7 @@ public final class OwnDefinitions {
 
   private final SessionState session;
   private final List<LongConsumer> afterCommit = new ArrayList<>();
+  private volatile List<Integer> awaited = List.of();
   private boolean running;
   private boolean endsTransaction;
 
@@ -116,12 +118,7 @@ public final class OwnDefinitions {
     hasSubmitted = false;
     named = new NamedTables(session);
     try {
-      result =
-          session
-              .cluster()
-              .writes()
-              .queues()
-              .pastNameLocks(session.patience(), () -> runOnLatest(statement));
+      result = queues().pastNameLocks(session.patience(), () -> runOnLatest(statement));
     } finally {
       running = false;
       Write write = session.transaction().ownWrite();
@@ -264,14 +261,9 @@ public final class OwnDefinitions {
       write.expectByKey(); // Others wait for it, however slow the cluster is just now.
     }
     session.transaction().checks().forgetStaged();
-    Runnable define = () -> write.branch().define(parts, absent);
+    Runnable define = () -> pastBusyTables(() -> write.branch().define(parts, absent));
     if (hasSubmitted) {
-      var _ =
-          session
-              .cluster()
-              .writes()
-              .queues()
-              .pastNameLocks(session.patience(), Futures.asSupplier(define));
+      var _ = queues().pastNameLocks(session.patience(), Futures.asSupplier(define));
     } else {
       Runnable takeBack = write.branch().savepoint();
       define.run();
@@ -281,6 +273,30 @@ public final class OwnDefinitions {
       }
     }
     hasSubmitted = true;
+  }
+
+  /** A definition may alter tables that it does not name, as when it drops their foreign keys. */
+  private void pastBusyTables(Runnable attempt) {
+    try {
+      var _ =
+          queues()
+              .inTurn(
+                  List.of(),
+                  session.patience(),
+                  id -> awaited = List.of(id),
+                  Futures.asSupplier(attempt));
+    } finally {
+      awaited = List.of();
+    }
+  }
+
+  /** The table that a definition has been refused, and waits for. Any thread may call it. */
+  public List<Integer> awaited() {
+    return awaited;
+  }
+
+  private TableQueues queues() {
+    return session.cluster().writes().queues();
   }
 
   /**

@@ -1,0 +1,87 @@
+package io.isochron.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.core.error.SqlState;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A definition carries along what depends on the thing that it changes, as in PostgreSQL. */
+class MigrationStepsTest extends GatewayTest {
+  @Test
+  void aViewOfAnEnumCanBeReplacedAndBuiltOnAfterTheEnumGrows() throws SQLException {
+    one.run(
+        "CREATE TYPE #_e AS ENUM ('a'); ALTER TABLE # ADD e #_e, ADD es #_e[];"
+            + "CREATE VIEW #_v AS SELECT e, es FROM #");
+    one.run("ALTER TYPE #_e ADD VALUE 'b'");
+    one.run("UPDATE # SET e = 'b'; CREATE VIEW #_w AS SELECT DISTINCT e FROM #_v");
+    one.run("CREATE OR REPLACE VIEW #_v AS SELECT e, es, n FROM #");
+    assertThat(one.run("TABLE #_w")).isEqualTo("b");
+    one.run("CREATE TYPE #_f AS ENUM ('a', 'b')");
+    one.refuses(
+        SqlState.INVALID_TABLE_DEFINITION,
+        "CREATE OR REPLACE VIEW #_v AS SELECT 'a'::#_f AS e, es, n FROM #");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PRIMARY KEY", "UNIQUE"})
+  void aForeignKeyOutlastsTheIndexThatBecomesAConstraint(String kind) throws SQLException {
+    one.run(
+        "CREATE TABLE #_p (n BIGINT NOT NULL); CREATE UNIQUE INDEX #_i ON #_p (n);"
+            + "CREATE TABLE #_c (n BIGINT REFERENCES #_p (n));"
+            + "INSERT INTO #_p VALUES (1); INSERT INTO #_c VALUES (1)");
+    one.run("ALTER TABLE #_p ADD " + kind + " USING INDEX #_i");
+    assertThat(one.run("SELECT indexname = '#_i' FROM pg_indexes WHERE tablename = '#_p'"))
+        .isEqualTo("t");
+    one.refuses(SqlState.FOREIGN_KEY_VIOLATION, "DELETE FROM #_p");
+    one.refuses(SqlState.FOREIGN_KEY_VIOLATION, "INSERT INTO #_c VALUES (2)");
+    one.refuses(SqlState.UNIQUE_VIOLATION, "INSERT INTO #_p VALUES (1)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SCHEMA #_s", "TYPE #_s.e"})
+  void anEnumTakesItsColumnsAndTheirKeysWithIt(String dropped) throws SQLException {
+    one.run(
+        "CREATE SCHEMA #_s; CREATE TYPE #_s.e AS ENUM ('a', 'b'); ALTER TABLE # ADD e #_s.e;"
+            + "CREATE TABLE #_k (id INT, e #_s.e, PRIMARY KEY (id, e));"
+            + "CREATE TABLE #_s.own (id INT, e #_s.e); CREATE VIEW #_s.v AS SELECT e FROM #;"
+            + "INSERT INTO #_k VALUES (1, 'a'), (1, 'b')");
+    one.run("DROP " + dropped + " CASCADE");
+    assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");
+    assertThat(one.run("TABLE #_k")).isEqualTo("1;1");
+  }
+
+  @Test
+  void commentsFollowTheRenamesOfIndexesAndConstraints() throws SQLException {
+    one.run(
+        "CREATE INDEX #_i ON # (n); COMMENT ON INDEX #_i IS 'plain';"
+            + "ALTER TABLE # ADD CONSTRAINT #_u UNIQUE (name), ADD CONSTRAINT #_c CHECK (n > 0);"
+            + "COMMENT ON INDEX #_u IS 'unique'; COMMENT ON CONSTRAINT #_c ON # IS 'check'");
+    one.run("ALTER INDEX #_i RENAME TO #_i2; ALTER INDEX #_u RENAME TO #_u2");
+    one.run("ALTER TABLE # RENAME CONSTRAINT #_c TO #_c2");
+    assertThat(
+            one.run(
+                "SELECT obj_description('#_i2'::regclass, 'pg_class'), obj_description('#_u2'::regclass, 'pg_class'),"
+                    + " obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname = '#_c2'"))
+        .isEqualTo("plain,unique,check");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "pending checks name a generation, so a rebuild runs them first",
+      withExceptions = SQLException.class)
+  void aParentsRebuildLeavesItsChildrensChecksDeferred() throws SQLException {
+    one.run("CREATE TABLE #_c (p BIGINT REFERENCES # INITIALLY DEFERRED)");
+    one.run("BEGIN; INSERT INTO #_c VALUES (3); ALTER TABLE # ALTER n TYPE TEXT");
+    one.refuses(SqlState.FOREIGN_KEY_VIOLATION, "COMMIT");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the error comes when it is read", withExceptions = AssertionError.class)
+  void aViewCannotDrawOnASequenceThatDoesNotExist() {
+    one.refuses(SqlState.UNDEFINED_TABLE, "CREATE VIEW #_v AS SELECT nextval('#_absent')");
+  }
+}
