@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -42,6 +43,9 @@ final class Gate {
   private @Nullable RaftImage lastBest;
 
   private @Nullable Roll lastRoll;
+
+  /** The spares of each best log so far, by name. A better one may show that they vote. */
+  private final Map<String, String> everSpares = new TreeMap<>();
 
   /** What a member is to do, unless it must wait. */
   sealed interface Verdict {
@@ -107,7 +111,9 @@ final class Gate {
   }
 
   private Verdict decide(MemberStatus own, @Nullable RaftImage stored) {
-    Map<String, MemberStatus> others = peers.survey(own.acquaintances().values());
+    Map<String, String> known = own.acquaintances();
+    everSpares.forEach(known::putIfAbsent);
+    Map<String, MemberStatus> others = peers.survey(known.values());
     others.values().removeIf(status -> status.name().equals(self));
     introduce(own, others);
 
@@ -153,7 +159,11 @@ final class Gate {
     }
     MemberMethods.StandingBy idle = peers.call(address, MemberMethods.SPARES, Done.DONE);
     if (idle.spares().contains(self)) {
-      return new Verdict.StandBy(stored == null || !idle.last().isBefore(stored.last()));
+      boolean mayForget = stored == null || !idle.last().isBefore(stored.last());
+      if (mayForget && stored != null) {
+        requireKept(stored, peers.copy(address, false));
+      }
+      return new Verdict.StandBy(mayForget);
     }
     RaftImage copy = peers.copy(address, true);
     Roll.of(copy).requireKnows(leader.name(), own);
@@ -167,7 +177,7 @@ final class Gate {
   private Verdict withoutLeader(
       MemberStatus own, @Nullable RaftImage stored, Map<String, MemberStatus> others) {
     Census census = count(own, stored, others);
-    if (requireNonNull(lastRoll).spares().contains(self)) {
+    if (requireNonNull(lastRoll).spares().containsKey(self)) {
       return new Verdict.StandBy(false);
     }
     Voters voters = census.log.voters();
@@ -207,6 +217,7 @@ final class Gate {
         && !census.log.unused()
         && voters.all().containsKey(self)
         && requireNonNull(lastRoll).present().containsAll(census.silent)
+        && census.silent.stream().noneMatch(requireNonNull(lastRoll).spares()::containsKey)
         && voters.canSpare(census.silent, census.empty);
   }
 
@@ -235,17 +246,20 @@ final class Gate {
         stored != null && !stored.last().isBefore(log.last()) ? stored : copy(best, others);
     if (lastRoll == null || !lastRoll.last().equals(image.last())) {
       lastRoll = Roll.of(image);
+      everSpares.putAll(lastRoll.spares());
     }
     for (MemberStatus status : statuses) {
       lastRoll.requireKnows(best.name(), status);
     }
-    // Old disks may not know of the latest voters, whom only a configuration then names.
-    Set<String> silent = lastRoll.missingFrom(statuses);
     Set<String> empty =
         statuses.stream()
             .filter(status -> status.hasLostBeyond(image.last()))
             .map(MemberStatus::name)
             .collect(Collectors.toCollection(TreeSet::new));
+    // A voter that has no log may have dropped it as a spare, once those took the votes.
+    boolean needsSpares = !log.unused() && empty.stream().anyMatch(log.voters().all()::containsKey);
+    // Old disks may not know of the latest voters, whom only a configuration then names.
+    Set<String> silent = lastRoll.missingFrom(statuses, needsSpares);
     long term = statuses.stream().mapToLong(MemberStatus::term).max().orElseThrow();
     return new Census(image, log, silent, empty, term);
   }

@@ -34,6 +34,7 @@ final class HeldEntries {
 
   private final NavigableMap<Long, Held> entries = new TreeMap<>();
   private final NavigableSet<Long> undecided = new TreeSet<>();
+  private long lastRefusal;
 
   /**
    * A whole log as a recovery runs it. An entry without a verdict may have been acknowledged, and
@@ -62,6 +63,7 @@ final class HeldEntries {
     } else if (zone instanceof SecondZone.Verdict(long through, boolean reached)) {
       Set<Long> decided = undecided.headSet(through, true);
       if (!reached) {
+        lastRefusal = logged.getIndex();
         decided.forEach(
             index ->
                 entries.computeIfPresent(index, (_, it) -> it.missingItsZone(logged.getIndex())));
@@ -82,6 +84,11 @@ final class HeldEntries {
   /** The indexes of those that await a verdict, in order. */
   synchronized List<Long> undecided() {
     return List.copyOf(undecided);
+  }
+
+  /** How far a log must reach for a recovery to run an undecided entry as this member will. */
+  synchronized long restsOn(long index) {
+    return Math.max(index, lastRefusal);
   }
 
   synchronized boolean isEmpty() {

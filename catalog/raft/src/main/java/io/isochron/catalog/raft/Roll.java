@@ -6,7 +6,9 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.error.SqlState;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
@@ -16,14 +18,16 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
  *
  * @param last where that log ends
  * @param left the nodes that have been removed, or given up by a recovery
- * @param spares those of the present that stand by, and have no vote
+ * @param spares by name, the addresses of those of the present that stand by, and have no vote
  */
-record Roll(Position last, Set<String> present, Set<String> left, Set<String> spares) {
+record Roll(Position last, Set<String> present, Set<String> left, Map<String, String> spares) {
   static Roll of(RaftImage image) {
     CatalogState state = image.snapshot().replica().machine().state();
     Set<String> present = new TreeSet<>(state.nodes().keySet());
     Set<String> left = new TreeSet<>(state.audit().formerNodes());
     Set<String> spares = new TreeSet<>();
+    Map<String, String> addresses = new TreeMap<>();
+    state.nodes().forEach((name, node) -> addresses.put(name, node.address()));
     state.nodes().values().stream().filter(Node::spare).forEach(node -> spares.add(node.name()));
     image
         .decodedEntries()
@@ -32,6 +36,7 @@ record Roll(Position last, Set<String> present, Set<String> left, Set<String> sp
         .forEach(
             entry -> {
               if (entry.request() instanceof Request.Seat(Node member)) {
+                addresses.putIfAbsent(member.name(), member.address());
                 if (present.add(member.name()) && member.spare()) {
                   spares.add(member.name());
                 }
@@ -46,7 +51,8 @@ record Roll(Position last, Set<String> present, Set<String> left, Set<String> sp
     present.addAll(image.describe().voters().all().keySet());
     left.removeAll(present);
     spares.removeAll(image.describe().voters().all().keySet());
-    return new Roll(image.last(), present, left, spares);
+    addresses.keySet().retainAll(spares);
+    return new Roll(image.last(), present, left, addresses);
   }
 
   /**
@@ -68,12 +74,14 @@ record Roll(Position last, Set<String> present, Set<String> left, Set<String> sp
   }
 
   /** The members that some of these know of, and that have not answered, and are needed. */
-  Set<String> missingFrom(Collection<MemberStatus> statuses) {
-    Set<String> missing = new TreeSet<>();
+  Set<String> missingFrom(Collection<MemberStatus> statuses, boolean needsSpares) {
+    Set<String> missing = new TreeSet<>(spares.keySet());
     statuses.forEach(status -> missing.addAll(status.acquaintances().keySet()));
     statuses.forEach(status -> missing.remove(status.name()));
     missing.removeAll(left);
-    missing.removeAll(spares);
+    if (!needsSpares) {
+      missing.removeAll(spares.keySet());
+    }
     return missing;
   }
 }

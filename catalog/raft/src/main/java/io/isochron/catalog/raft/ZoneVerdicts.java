@@ -92,7 +92,9 @@ final class ZoneVerdicts {
       LogZones zones = zonesOf(log.voters());
       Optional<Long> reached =
           waiting.reversed().stream()
-              .filter(index -> zones.areEnough(member -> log.isOnDiskOf(member.name(), index)))
+              .filter(
+                  index ->
+                      zones.areEnough(member -> log.isOnDiskOf(member.name(), held.restsOn(index))))
               .findFirst();
       // What a follower held in another term may have been replaced since.
       if ((reached.isPresent() || deadline.hasPassed()) && log.term() == term) {

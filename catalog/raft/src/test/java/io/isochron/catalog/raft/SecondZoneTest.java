@@ -10,11 +10,17 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.machine.SecondZone;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.Followed;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -136,6 +142,71 @@ class SecondZoneTest {
       members.admin().recover(members.admin().planRecovery(), members.nodes(), members.deadline());
       members.assertHolds(members.join("gateway-1"), deltas + 1);
     }
+  }
+
+  @Test
+  void aRecoveryLeavesOutACommitThatANodeShowsToHaveMissedTheSecondZone() {
+    try (Members members = lopsided(10_000)) {
+      Catalog catalog = join(members);
+      long deltas = members.commit(catalog, 3);
+      catalog.submit(new Command.AddNode(members.node("row-1")), members.deadline());
+      leadFromInside(members);
+      Command commit = commitOf(members, catalog, "refused");
+      storeUnanswered(members, catalog, commit);
+      // This keeps the write's stages until every member has the verdict.
+      CatalogState state = members.join("gateway-2").state();
+      assertThat(state.lastDelta()).isEqualTo(deltas);
+      assertThat(state.lineage().termBeganAt()).isGreaterThan(((Command.Commit) commit).write());
+
+      members.stopAll(List.of("gateway-1", "gateway-2"));
+      members.stopAll(INSIDE);
+      members.heal();
+      members.startHaving("row-1", Followed.NOTHING.upTo(state));
+      members.admin().recover(members.admin().planRecovery(), members.nodes(), members.deadline());
+      members.assertHolds(members.join("gateway-1"), deltas);
+    }
+  }
+
+  /** The outside member stores a commit, but the leader does not hear so, and then loses it. */
+  private static void storeUnanswered(Members members, Catalog catalog, Command commit) {
+    members.await(
+        "it is level",
+        () ->
+            members.member(OUTSIDE).running().synced()
+                >= members.member(members.leaderAmong(INSIDE)).running().synced());
+    CompletableFuture<?> sync = LogFaults.holdSyncs(members.member(OUTSIDE));
+    var _ =
+        members
+            .scheduler()
+            .spawn(
+                () ->
+                    catchThrowable(
+                        () -> catalog.submit(commit, members.within(Duration.ofSeconds(5)))));
+    members.await("it is logged there", () -> holds(members, OUTSIDE, commit));
+    members.cut(OUTSIDE, THREE);
+    members.join("gateway-2");
+    sync.complete(null);
+  }
+
+  @Test
+  void aCommitHasReachedTheSecondZoneOnlyWithTheVerdictsThatRefusedEarlierOnes() {
+    HeldEntries held = new HeldEntries();
+    List<SecondZone> log =
+        List.of(
+            new SecondZone.Awaited(), new SecondZone.Awaited(), new SecondZone.Verdict(1, false));
+    for (int index = 1; index <= log.size(); index++) {
+      byte[] entry = Entry.untimed(new Request.Barrier()).with(log.get(index - 1)).encode();
+      var _ =
+          held.add(
+              LogEntryProto.newBuilder()
+                  .setIndex(index)
+                  .setStateMachineLogEntry(
+                      StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(entry)))
+                  .build());
+    }
+
+    assertThat(held.undecided()).containsExactly(2L);
+    assertThat(held.restsOn(2)).isEqualTo(3);
   }
 
   private static boolean holds(Members members, String name, Command commit) {

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class SparesTest {
@@ -87,6 +89,58 @@ class SparesTest {
       assertThat(catalog.events(0, members.deadline()))
           .extracting(event -> event.action().kind())
           .containsSubsequence("demote_node", "promote_node");
+    }
+  }
+
+  @ParameterizedTest(name = "{0} old disks")
+  @ValueSource(ints = {1, 2})
+  void oldDisksThatHideTwoExchangesCostNoDelta(int oldDisks) throws IOException {
+    List<String> spares = List.of(SPARE, "catalog-5");
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Catalog catalog = members.join("gateway-1");
+      spares.forEach(
+          it -> members.admin().addMember(members.node(it).asSpare(true), members.deadline()));
+      members.commit(catalog, 1);
+      members.stopAll(THREE);
+      for (String name : THREE) {
+        members.copyFolder(name, "old-" + name);
+        members.start(name);
+      }
+      THREE.forEach(members::awaitRunning);
+      members.commit(catalog, 1);
+      for (int nth = 0; nth < spares.size(); nth++) {
+        String spare = spares.get(nth);
+        members.stop(THREE.reversed().get(nth));
+        members.startBeside(spare, Members.FIVE);
+        members.await(spare + " votes", () -> !catalog.state().nodes().get(spare).spare());
+      }
+      members.startBeside("catalog-2", Members.FIVE);
+      members.await(
+          "it has dropped its log", () -> members.status("catalog-2").orElseThrow().log() == null);
+      long deltas = members.commit(catalog, 1);
+      members.stop("gateway-1");
+      members.stopAll(Members.FIVE);
+      for (String name : THREE.subList(0, oldDisks)) {
+        members.copyFolder("old-" + name, name);
+      }
+
+      THREE.forEach(members::start);
+      if (oldDisks == 1) {
+        THREE.forEach(name -> members.awaitWaitingFor(name, spares + " to answer"));
+        spares.forEach(name -> members.startBeside(name, Members.FIVE));
+        members.assertHolds(members.join("gateway-1"), deltas);
+      } else {
+        THREE.forEach(members::awaitRunning);
+        long term = new RaftFolder(members.folder(SPARE), SPARE).read().term();
+        while (members.member(members.leaderAmong(THREE)).running().term() <= term) {
+          String leader = members.leaderAmong(THREE);
+          members.stop(leader);
+          members.start(leader);
+          members.awaitRunning(leader);
+        }
+        members.startBeside(SPARE, Members.FIVE);
+        members.awaitWaitingFor(SPARE, "has committed entries that the others lack");
+      }
     }
   }
 

@@ -128,15 +128,7 @@ public final class Machine {
     }
 
     Step step = runRules(index, entry);
-    if (!step.deltas().isEmpty() && entry.zone() instanceof SecondZone.Missed(long verdict)) {
-      step =
-          unchanged(
-              Outcome.refused(
-                      state,
-                      SqlState.UNAVAILABLE.error(
-                          "a commit needs disks in two zones, but no catalog member in a second zone has stored it, and nothing was saved; see sys.nodes"))
-                  .decidedAt(verdict));
-    } else if (!step.deltas().isEmpty()) {
+    if (!step.deltas().isEmpty()) {
       step = new Step(step.state(), step.outcome().asCommit(), step.deltas(), step.events());
     }
     PSortedMap<Long, Outcome> answers =

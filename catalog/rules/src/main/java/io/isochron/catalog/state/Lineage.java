@@ -31,7 +31,8 @@ public record Lineage(List<Stretch> stretches, @Since(3) DeltaGaps gaps) {
   }
 
   /**
-   * The entries of one term, or the one entry of a recovery.
+   * The entries of one term, or the one entry of a recovery. A commit that a verdict on the second
+   * zone refuses begins another in the same term.
    *
    * @param index that of its first entry. A recovery's is drawn at random, and so identifies it.
    * @param stampedAt that entry's stamp, or if no clock gave that, when the clocks' scale began

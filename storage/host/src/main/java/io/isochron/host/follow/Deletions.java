@@ -115,9 +115,10 @@ public final class Deletions {
    * Whether what was staged for a write to some tables may be deleted.
    *
    * <p>Most stages need not wait, which keeps them from piling up while a voter is away. A write
-   * that rolled back in the term in which it began has a commit in no log, and one that was
+   * that rolled back in the stretch in which it began has a commit in no log, and one that was
    * released is in the copies. But an earlier leader's log may commit a write that was open when it
-   * lost the lead, and a purge releases what no copy has applied.
+   * lost the lead, as may a log that lacks a verdict on the second zone, and a purge releases what
+   * no copy has applied.
    */
   public boolean isSpent(long write, Collection<Integer> tables) {
     CatalogState state = catalog.state();

@@ -1,0 +1,47 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Lineage;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.time.Instant;
+
+/** What runs in the place of a commit that has missed the {@link SecondZone}. */
+final class MissedCommits {
+  private MissedCommits() {}
+
+  /**
+   * A log that lacks the verdict makes the delta after all, so the two part here as they would at
+   * an election. A new stretch of the {@link Lineage} shows that to engine nodes and to a recovery.
+   */
+  static Step refuse(CatalogState state, long index, Entry commit, long verdict) {
+    IsochronException refusal =
+        SqlState.UNAVAILABLE.error(
+            "a commit needs disks in two zones, but no catalog member in a second zone has stored it, and nothing was saved; see sys.nodes");
+    if (verdict == 0) {
+      return Step.unchanged(state, Outcome.refused(state, refusal));
+    }
+    Entry empty =
+        new Entry(
+            Instant.EPOCH,
+            new Request.Barrier(),
+            commit.audited(),
+            Math.max(commit.term(), state.lineage().term()),
+            commit.format());
+    Draft draft =
+        new Draft(
+            state,
+            index,
+            empty.time(),
+            empty.audited(),
+            ClusterVersion.rulesFor(empty, state),
+            Labels.NONE);
+    if (commit.term() != 0) {
+      draft.beginStretch(empty, false); // The term's own, which the other log has too.
+    }
+    draft.beginStretch(empty, false);
+    draft.refuseKeepingChanges(refusal);
+    Step step = Clocks.note(state, empty, draft.finish());
+    return new Step(step.state(), step.outcome().decidedAt(verdict), step.deltas(), step.events());
+  }
+}
