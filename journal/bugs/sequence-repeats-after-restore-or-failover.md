@@ -6,6 +6,6 @@
 
 **Fix.** A restore skips by the backup's age too. From version 4, the entry that saves rows saves the counters that have moved. A kept log and a whole backup always have their counters past their rows, so no column has to be scanned.
 
-**Open.** A page lacks the last counter of a sequence that was dropped or set back beyond it (`ReplayedDefinitionsTest.soItHasIfTheSequenceWasSetBackBeyondThatPage`).
+A counter that was lost beyond the page needed [a further fix](lagging-standby-sequence-behind-rows.md).
 
 **Tests.** `CountersTest.aSecondRestoreOfOneBackupPassesTheNumbersOfTheFirst`, `ReplayedDefinitionsTest.aStandbyThatIsPromotedWithinAPageHasItsSequencePastItsRows`.

@@ -10,6 +10,7 @@ import io.isochron.core.disk.Disk;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -115,6 +116,11 @@ public final class History implements Labels {
   /** What {@link #addDefinitions} was given for an event; empty if nothing. */
   public byte[] definitionsOf(long event) {
     return DefinitionPiece.join(view.definitions, event);
+  }
+
+  /** The same for up to {@code limit} events after one, of those that have any. */
+  public SortedMap<Long, byte[]> definitionsAfter(long event, int limit) {
+    return DefinitionPiece.join(view.definitions, event + 1, Long.MAX_VALUE, limit);
   }
 
   public Image image() {

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * without running the rules that made it.
  *
  * @param created the new tables, with no holders and no rows
- * @param counters those of the sequences that it defined, by id
+ * @param counters those of the sequences that it defined or set back, by id
  * @param formerCounters what those were that it dropped or set back
  * @param keptEngines the edited tables whose engines it did not change, also from a predecessor's
  */
@@ -70,6 +70,9 @@ public record Redefinition(
           id, table.withLock(0).withShards(Collections.nCopies(table.shards().size(), unplaced)));
     }
     Map<Integer, Sequences.Counter> counters = new TreeMap<>();
+    for (int id : former.keySet()) {
+      counters.compute(id, (_, _) -> after.sequences().counters().get(id));
+    }
     for (Sequence sequence : edits.sequences().values()) {
       counters.put(sequence.counter(), after.sequences().counterOf(sequence));
     }
@@ -112,12 +115,15 @@ public record Redefinition(
 
   public static Redefinition ofCompressed(byte[] compressed) {
     InputStream bytes = new ByteArrayInputStream(compressed);
-    ByteSource in =
-        new ByteSource(
-            readAll(
-                compressed[0] == ZLIB_HEADER
-                    ? new InflaterInputStream(bytes)
-                    : new ZstdInputStream(bytes)));
+    return ofStored(
+        readAll(
+            compressed[0] == ZLIB_HEADER
+                ? new InflaterInputStream(bytes)
+                : new ZstdInputStream(bytes)));
+  }
+
+  public static Redefinition ofStored(byte[] stored) {
+    ByteSource in = new ByteSource(stored);
     return CODEC.read(in.inFormat(Format.requireKnown(in.readByte(), "a delta's definitions")));
   }
 

@@ -43,11 +43,13 @@ final class StreamServer {
   private final Feed feed;
   private final History history;
   private final Scheduler scheduler;
+  private final LostCounters lostCounters;
 
   StreamServer(Feed feed, History history, Scheduler scheduler) {
     this.feed = feed;
     this.history = history;
     this.scheduler = scheduler.forRequests();
+    lostCounters = new LostCounters(history);
   }
 
   void serve(Network network) {
@@ -70,9 +72,10 @@ final class StreamServer {
     if (batches.isEmpty()) {
       nodes.values().removeIf(node -> !node.role().equals(Node.CATALOG));
     }
+    StreamPosition end = batches.isEmpty() ? next.from() : batches.getLast().begin().to();
     return new Page(
         batches,
-        StreamRecord.Checkpoint.of(state),
+        StreamRecord.Checkpoint.of(state).withCounters(lostCounters.after(end.event(), state)),
         state.lineage().era(),
         state.formatVersion(),
         nodes);

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Views, sequences, rights and comments on followers that lag. */
 class ReplayedDefinitionsTest extends OnTwoCatalogs {
@@ -193,32 +192,57 @@ class ReplayedDefinitionsTest extends OnTwoCatalogs {
     return standby.attempt(new Command.TakeNumbers(sequence, 0, 1)).accepted().answer();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"kept", "rewound", "dropped"})
-  void aStandbyThatIsPromotedWithinAPageHasItsSequencePastItsRows(String fate) {
-    Sequence sequence = numberRows();
+  private void befall(Sequence sequence, String fate) {
     if (fate.equals("rewound")) {
-      primary.attempt(new Command.SetCounter(sequence, 0, 1, false)).accepted();
-    } else if (fate.equals("dropped")) {
-
+      primary.attempt(new Command.SetCounter(sequence, 0, 5, true)).accepted();
+    } else if (!fate.equals("kept")) {
+      Command.Definition change =
+          fate.equals("dropped")
+              ? new Command.DropSequences(List.of(sequence.name()), false)
+              : new Command.AlterSequence(sequence, sequence.name(), NARROW, null, 1L);
       Command.Claim nothing = new Command.Claim(List.of(), null, null, false);
       long write =
           primary.attempt(new Command.Open(User.ADMIN, nothing, false, 0, true)).accepted().index();
-      Command.As drop = new Command.As(User.ADMIN, new Command.DropSequences(List.of("s"), false));
-      primary.attempt(new Command.Define(write, 1, List.of(drop), List.of())).accepted();
+      List<Command.As> changes = List.of(new Command.As(User.ADMIN, change));
+      primary.attempt(new Command.Define(write, 1, changes, List.of())).accepted();
       primary.attempt(new Command.CommitBranch(write)).accepted();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kept", "rewound", "restarted", "dropped"})
+  void aStandbyThatIsPromotedWithinAPageHasItsSequencePastItsRows(String fate) {
+    Sequence sequence = numberRows();
+    befall(sequence, fate);
     assertThat(numberAfterFailover(sequence, 100)).isGreaterThan(9000);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a page has only the latest counters, and those that its own commits lose",
-      withExceptions = AssertionError.class)
-  void soItHasIfTheSequenceWasSetBackBeyondThatPage() {
+  @ParameterizedTest
+  @ValueSource(strings = {"rewound", "restarted", "dropped"})
+  void soItHasIfTheSequenceWasSetBackBeyondThatPage(String fate) {
     Sequence sequence = numberRows();
-    primary.attempt(new Command.SetCounter(sequence, 0, 1, false)).accepted();
+    for (int n = 0; n < 200; n++) {
+      primary.define(new Command.CreateSequence("brief", NARROW, null)).accepted();
+      befall(primary.state().sequences().byName().get("brief"), "dropped");
+    }
+    primary.replica.spill();
+    assertThat(standby.pageOf(primary, 1).checkpoint().counters()).hasSizeLessThan(3);
+    befall(sequence, fate);
+    var _ = primary.attempt(new Command.SetCounter(sequence, 0, 1, false));
     assertThat(numberAfterFailover(sequence, 1)).isGreaterThan(9000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rewound", "restarted", "dropped"})
+  void soHasABackupThatIsTakenFromAStandby(String fate) {
+    Cluster backup = new Cluster(primary.clock, "column", "memory");
+    backup.follow(standby);
+    Sequence sequence = numberRows();
+    backup.catchUp(standby);
+    befall(sequence, fate);
+    standby.catchUp(primary);
+    backup.replay(standby, 1);
+    assertThat(backup.state().sequences().counterOf(sequence).last()).isEqualTo(9000);
   }
 
   @Test

@@ -206,12 +206,13 @@ public final class Follower {
               record -> {
                 if (record instanceof StreamRecord.Begin batch) {
                   BackupHolds.requireKeptBy(batch, catalog.state());
-                  replayer.takeCountersFrom(requireNonNull(ahead.get(batch.from())));
+                  StreamRecord.Checkpoint beyond = requireNonNull(ahead.get(batch.from()));
+                  replayer.takeCountersFrom(beyond);
+                  if (isLatest) {
+                    showProgress(beyond);
+                  }
                 }
                 replayer.accept(record);
-                if (isLatest) {
-                  showProgress(page, record);
-                }
               },
               ROWS_PATIENCE);
       if (doubt != null) {
@@ -263,10 +264,10 @@ public final class Follower {
     }
 
     /** A page may take minutes, and meanwhile both sites should show how far it has got. */
-    private void showProgress(Page page, StreamRecord saved) {
+    private void showProgress(StreamRecord.Checkpoint beyond) {
       Site.Upstream now = catalog.state().site().upstream();
-      if (saved instanceof StreamRecord.End && progressDue.hasPassed() && now != null) {
-        replayer.accept(page.checkpoint());
+      if (progressDue.hasPassed() && now != null) {
+        replayer.accept(beyond);
         reportIfDue(now.position().delta());
         progressDue = scheduler.deadline(BETWEEN_REPORTS);
       }
