@@ -6,9 +6,8 @@
 
 **Fix, in part.** A node renews its token at its start and every 10 s. While it runs, it also remembers how far it has written each copy, and rebuilds one that is further.
 
-**Left.** If the original has not run since the snapshot, that is just like a disk that was moved to another machine, which must keep its rows. A node that starts after the write beside the shared token still takes it on.
-That needs the token to be checked in the write's own step, which ClickHouse cannot do, or a sync of the node's disk for each apply.
+**Left.** If the original has not run since the snapshot, that is just like a disk that was moved to another machine, which must keep its rows. A node that starts after the write beside the shared token needed [a further fix](starting-node-takes-snapshots-delta.md).
 
 **Cost.** A small write to the server and the disk every 10 s. A node whose disk is set back now takes a new schema or prefix even if nothing was written meanwhile.
 
-**Tests.** `CopiedClusterTest.aSnapshotLeavesTheRowsOfAnOriginalThatHasRunIdleSince` and `aRunningNodeNeverTakesOnWhatASnapshotWroteAsTheServerWasSetBack`. Each has a sibling that is expected to fail.
+**Tests.** `CopiedClusterTest.aSnapshotLeavesTheRowsOfAnOriginalThatHasRunIdleSince` and `aRunningNodeNeverTakesOnWhatASnapshotWroteAsTheServerWasSetBack`. The first has a sibling that is expected to fail.

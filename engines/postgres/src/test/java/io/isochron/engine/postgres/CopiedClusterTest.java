@@ -156,9 +156,6 @@ class CopiedClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node's disk does not say how far it has written each copy",
-      withExceptions = AssertionError.class)
   void aNodeThatStartsNeverTakesOnWhatASnapshotWroteAsTheServerWasSetBack() throws IOException {
     writeInSnapshotBesideTheSharedToken();
     assertThatThrownBy(() -> rows("original", SECRETS)).isInstanceOf(IsochronException.class);

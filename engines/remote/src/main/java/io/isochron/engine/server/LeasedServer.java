@@ -12,9 +12,7 @@ import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,19 +47,15 @@ final class LeasedServer implements Server {
   /** The latest delta that any copy has been given. */
   private final AtomicLong toCover = new AtomicLong();
 
-  /**
-   * How far each copy was when this run first met it, or has been written since. Anything later is
-   * another's, whose write reached a server that had just been set back to a token of both.
-   */
-  private final Map<Generation, Long> written = new ConcurrentHashMap<>();
-
+  private final WrittenDeltas written;
   private final SharedStep looks = new SharedStep();
   private final SharedStep renewals = new SharedStep();
 
   /** {@code elsewhere} records a new namespace as the node's, and gives a client for it. */
-  LeasedServer(Server first, Lease lease, Supplier<Server> elsewhere) {
+  LeasedServer(Server first, Lease lease, WrittenDeltas written, Supplier<Server> elsewhere) {
     clients.add(first);
     this.lease = lease;
+    this.written = written;
     this.elsewhere = elsewhere;
   }
 
@@ -165,7 +159,7 @@ final class LeasedServer implements Server {
   @Override
   public void drop(Generation generation) {
     renewed().drop(generation);
-    written.remove(generation);
+    written.forget(generation);
   }
 
   @Override
@@ -237,7 +231,7 @@ final class LeasedServer implements Server {
     @Override
     public Mark mark() {
       Mark mark = checked(store.mark());
-      if (mark.applied() > written.computeIfAbsent(generation, _ -> mark.applied())) {
+      if (!written.reach(generation, mark.applied())) {
         throw SqlState.DAMAGED.error("its server has a delta that this node has not written there");
       }
       return mark;
@@ -257,13 +251,12 @@ final class LeasedServer implements Server {
 
     private void covering(long delta, Runnable write) {
       cover(delta);
-      long before = written.getOrDefault(generation, 0L);
-      written.merge(generation, delta, Math::max);
+      long before = written.raise(generation, delta);
       try {
         write.run();
       } catch (IsochronException e) {
         if (Mark.isMoved(e)) {
-          written.put(generation, before);
+          written.set(generation, before);
         }
         throw e;
       }
@@ -287,7 +280,7 @@ final class LeasedServer implements Server {
 
     @Override
     public void fill(Snapshot snapshot, BatchCursor versions) {
-      written.merge(generation, snapshot.delta(), Math::max);
+      var _ = written.raise(generation, snapshot.delta());
       store.fill(snapshot, versions);
     }
 

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * An engine whose copies lie in a database server. Its calls wait for a socket, and any of them may
@@ -67,6 +68,7 @@ public final class ServerEngine implements Engine {
         new LeasedServer(
             clients.apply(home.namespace()),
             new Lease(disk, random),
+            new WrittenDeltas(disk),
             () -> clients.apply(Home.leave(disk, node, random.nextLong())));
     String name = namespace(disk.clusterId(), node);
     FirstNamespace first = new FirstNamespace(clients, name, secretsFolder);
@@ -75,6 +77,29 @@ public final class ServerEngine implements Engine {
         disk,
         random,
         home.namespace().equals(name) ? () -> first.claim(server) : first::clearIfOurs);
+  }
+
+  /**
+   * The empty files that show a namespace to be a folder's own, or none. The first is named after
+   * that namespace.
+   */
+  public static List<String> titleToNamespace(Disk disk) {
+    List<String> files =
+        Stream.of("namespace.", "home.", "writer.")
+            .flatMap(prefix -> disk.list().stream().filter(it -> it.startsWith(prefix)))
+            .toList();
+    return files.isEmpty() || !files.getFirst().startsWith("namespace.") ? List.of() : files;
+  }
+
+  /** Empties the namespace of a folder that has only those files, unless it may be another's. */
+  public static void clearNamespace(
+      Function<String, Server> clients, Disk title, String node, long secretsFolder) {
+    try (ServerEngine engine = ofNode(clients, title, node, secretsFolder)) {
+      if (engine.server instanceof LeasedServer) {
+        engine.publish(List.of());
+        engine.sweep();
+      }
+    }
   }
 
   /** A namespace that no other node of any cluster has. */
