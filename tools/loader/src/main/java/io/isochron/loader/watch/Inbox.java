@@ -93,11 +93,15 @@ final class Inbox {
     return move(delivery, loading);
   }
 
-  Delivery finish(Delivery delivery) throws IOException {
+  void finish(Delivery delivery) throws IOException {
     if (Files.deleteIfExists(errorOf(delivery.name()))) {
       LocalDisk.syncFolder(failed);
     }
-    return move(delivery, loaded);
+    move(delivery, loaded);
+  }
+
+  Delivery finished(String name) {
+    return new Delivery(loaded.resolve(name));
   }
 
   /** The error comes first, since it is what holds back later deliveries. */

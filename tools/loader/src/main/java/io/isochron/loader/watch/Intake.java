@@ -10,11 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 
 /**
  * Takes a watched folder's deliveries into a table, one step at a time. A crash loses nothing: the
@@ -43,12 +41,7 @@ final class Intake {
   /** Through no fault of its content, so it is tried again. */
   record Delayed(String name, String problem) implements Outcome {}
 
-  /** A saved delivery that may have been written in place. */
-  private record Doubtful(Delivery delivery, long bytes, long delta) {}
-
-  private static final int MOST_DOUBTFUL = 16;
-
-  private final Queue<Doubtful> doubtful = new ArrayDeque<>();
+  private final DoubtfulDeliveries doubtful;
   private final Inbox inbox;
   private final Path stateFile;
   private final Load options;
@@ -60,6 +53,7 @@ final class Intake {
   Intake(Path folder, Load options, Saver saver, Runnable pause, UnseenWriters unseen) {
     inbox = new Inbox(folder);
     stateFile = folder.resolve(".isochron-watch");
+    doubtful = new DoubtfulDeliveries(folder.resolve(".isochron-doubtful"));
     this.options = options;
     this.saver = saver;
     this.pause = pause;
@@ -114,14 +108,14 @@ final class Intake {
 
   /** A writer that cannot be seen from here may only have paused. */
   private Optional<Outcome> findGrown() throws IOException {
-    for (Doubtful earlier : doubtful) {
-      if (earlier.delivery.bytes() > earlier.bytes) {
-        String name = earlier.delivery.name();
+    for (DoubtfulDeliveries.Entry earlier : doubtful.all()) {
+      String name = earlier.name();
+      if (inbox.finished(name).bytes() > earlier.bytes()) {
         String problem =
             "%s has grown since delta %d saved its first %d bytes; check or revert that delta, and deliver the whole under a later name"
-                .formatted(name, earlier.delta, earlier.bytes);
-        inbox.setAside(earlier.delivery, problem);
-        doubtful.remove(earlier);
+                .formatted(name, earlier.delta(), earlier.bytes());
+        inbox.setAside(inbox.finished(name), problem);
+        doubtful.remove(name);
         return Optional.of(new SetAside(name, problem, inbox.errorOf(name)));
       }
     }
@@ -145,14 +139,12 @@ final class Intake {
       return failed(delivery, stamp, new SQLException(e.getMessage(), e.state().code(), e));
     }
     state.after(name).write(stateFile);
-    Delivery saved = inbox.finish(delivery);
-    doubtful.removeIf(earlier -> earlier.delivery.equals(saved));
     if (mayGrow) {
-      doubtful.add(new Doubtful(saved, bytes, delta));
+      doubtful.add(new DoubtfulDeliveries.Entry(delta, bytes, name));
+    } else {
+      doubtful.remove(name);
     }
-    if (doubtful.size() > MOST_DOUBTFUL) {
-      doubtful.remove();
-    }
+    inbox.finish(delivery);
     return new Saved(name, delta);
   }
 

@@ -271,15 +271,14 @@ class IntakeTest {
   }
 
   @Test
-  void aFileThatGrowsAfterItWasSavedStopsTheOthers() throws IOException {
-    Intake intake = new Intake(folder, options, this::save, () -> {}, unseen);
+  void aFileThatGrowsAfterItWasSavedStopsTheOthersThoughAnotherLoaderSavedIt() throws IOException {
     Files.writeString(folder.resolve("1"), "a");
-    intake.step();
+    step();
     Files.writeString(folder.resolve("_loaded/1"), "b", APPEND);
     deliver("2", "c");
-    assertThat(intake.step()).isInstanceOf(Intake.SetAside.class);
+    assertThat(step()).isInstanceOf(Intake.SetAside.class);
     assertThat(folder.resolve("_failed/1.error")).content().contains("has grown");
-    assertThat(intake.step()).isInstanceOf(Intake.HeldBack.class);
+    assertThat(step()).isInstanceOf(Intake.HeldBack.class);
   }
 
   @Test
