@@ -29,7 +29,10 @@ final class DeltaWriter {
   sealed interface Outcome {
     record Saved() implements Outcome {}
 
-    /** The label was taken: by another instance, or by a try whose answer was lost. */
+    /**
+     * The cluster has other offsets. Another instance or a try whose answer was lost has taken the
+     * label, or earlier deltas are lost.
+     */
     record Overtaken() implements Outcome {}
 
     /** The table is not the one that the lines were made for. */
@@ -54,6 +57,11 @@ final class DeltaWriter {
 
   Position position() {
     return position;
+  }
+
+  /** For when there is nothing to write, which would show the same. */
+  Outcome checkPosition() throws SQLException {
+    return link.retrying(position::isStored) ? new Outcome.Saved() : new Outcome.Overtaken();
   }
 
   /** Stores a fact's number for each partition, where that is news. */
@@ -153,6 +161,10 @@ final class DeltaWriter {
     if (!table.isCurrent(connection)) {
       connection.run("ROLLBACK");
       return new Outcome.TableChanged();
+    }
+    if (!position.isStored(connection)) {
+      connection.run("ROLLBACK");
+      return new Outcome.Overtaken();
     }
     for (List<Line> run : runs) {
       BadRecord bad = unfitAmong(connection, run);

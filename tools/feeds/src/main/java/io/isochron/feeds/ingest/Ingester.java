@@ -243,7 +243,8 @@ public final class Ingester {
         return before instanceof Outcome.Saved ? new Outcome.Refused(bad) : before;
       }
     }
-    return rows.write(lines);
+    Outcome outcome = rows.write(lines);
+    return lines.isEmpty() && outcome instanceof Outcome.Saved ? writer.checkPosition() : outcome;
   }
 
   private static FutureTask<Outcome> begin(Callable<Outcome> write) {

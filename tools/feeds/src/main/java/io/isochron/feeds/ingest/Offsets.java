@@ -59,6 +59,13 @@ record Offsets(String series, long number, int firstPartition, List<Long> next) 
         Stream.concat(stored, Stream.generate(() -> 0L)).limit(earliest.size()).toList());
   }
 
+  /** False if a recovery, a restore or a failover has lost the delta that stored them. */
+  boolean areStored(WireConnection connection) throws SQLException {
+    return number == 0
+        || ofLabel(connection, "fingerprint", label()).stream()
+            .anyMatch(stored -> (fingerprint() + ",").startsWith(stored + ","));
+  }
+
   boolean covers(Line line) {
     return line.partition() / PARTITIONS == firstPartition / PARTITIONS;
   }

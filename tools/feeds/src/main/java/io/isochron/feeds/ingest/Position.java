@@ -59,6 +59,15 @@ final class Position {
     return series(fact).stream().flatMap(it -> it.next().stream()).toList();
   }
 
+  boolean isStored(WireConnection connection) throws SQLException {
+    for (Offsets offsets : facts.values().stream().flatMap(List::stream).toList()) {
+      if (!offsets.areStored(connection)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   boolean hasApplied(Line line) {
     return line.offset() < of(Fact.OFFSETS).get(line.partition());
   }

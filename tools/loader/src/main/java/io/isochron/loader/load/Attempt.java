@@ -90,10 +90,16 @@ final class Attempt implements AutoCloseable {
    *
    * @param tidy whether to read every CSV file cell by cell
    * @param twin a label that must not have committed either
+   * @param previous a label that must have
    * @param abandoned the write of the attempt before, which a silent gateway may still hold
    * @param beforeCommit may throw, and nothing is saved then
    */
-  long run(boolean tidy, @Nullable String twin, @Nullable String abandoned, Runnable beforeCommit)
+  long run(
+      boolean tidy,
+      @Nullable String twin,
+      @Nullable String previous,
+      @Nullable String abandoned,
+      Runnable beforeCommit)
       throws SQLException {
     WireConnection owner = connections.open(turn, PATIENCE);
     connected = true;
@@ -108,6 +114,11 @@ final class Attempt implements AutoCloseable {
     Target target = Target.of(owner.answer());
     if (twin != null) {
       requireUnused(owner, twin);
+    }
+    if (previous != null && deltaOf(owner, previous, "").isEmpty()) {
+      throw SqlState.HISTORY_GONE.error(
+          "the cluster has lost %s since it was saved, in a recovery, a restore or a failover; the same command loads what is missing"
+              .formatted(previous));
     }
     progress.reached("planned");
     String setUp = "SET write = " + Sql.literal(writeId) + "; " + setZone();
@@ -198,13 +209,18 @@ final class Attempt implements AutoCloseable {
     // Anyone may give a label that looks like a part's.
     String ifPart =
         load.deltaBytes() > 0 ? "" : " AND fingerprint LIKE " + Sql.literal("%" + Loader.PART);
-    List<String> delta =
-        owner.run("SELECT delta FROM sys.deltas WHERE label = " + Sql.literal(twin) + ifPart);
+    List<String> delta = deltaOf(owner, twin, ifPart);
     if (!delta.isEmpty()) {
       throw SqlState.UNIQUE_VIOLATION.error(
           "the label %s was committed as delta %s; if that was this load, repeat it %s --delta-size, and else use a new label"
               .formatted(twin, delta.getFirst(), load.deltaBytes() > 0 ? "without" : "with its"));
     }
+  }
+
+  private static List<String> deltaOf(WireConnection owner, String label, String condition)
+      throws SQLException {
+    return owner.run(
+        "SELECT delta FROM sys.deltas WHERE label = " + Sql.literal(label) + condition);
   }
 
   private static List<Piece> joined(List<List<Piece>> files) {

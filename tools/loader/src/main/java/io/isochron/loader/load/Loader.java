@@ -50,6 +50,9 @@ public final class Loader {
   /** The label that the same files have if they were loaded with, or without, a delta size. */
   private final @Nullable String twin;
 
+  /** The label of the part before this one. */
+  private final @Nullable String previous;
+
   private final Inputs inputs;
   private final int streams;
   private final Consumer<String> notes;
@@ -81,12 +84,14 @@ public final class Loader {
       Connections gateways,
       Load given,
       @Nullable String twin,
+      @Nullable String previous,
       List<Source> sources,
       Consumer<String> notes,
       Runnable beforeCommit) {
     this.beforeCommit = beforeCommit;
     this.gateways = gateways;
     this.twin = twin;
+    this.previous = previous;
     Set<String> told = ConcurrentHashMap.newKeySet();
     this.notes =
         note -> {
@@ -132,7 +137,7 @@ public final class Loader {
         return loadInParts(gateways, load, sources, notes, beforeCommit);
       }
       String twin = load.label() == null ? null : labelOfPart(load, 1);
-      return new Loader(gateways, load, twin, sources, notes, beforeCommit).run();
+      return new Loader(gateways, load, twin, null, sources, notes, beforeCommit).run();
     } catch (IsochronException e) {
       throw asSql(e);
     }
@@ -164,11 +169,15 @@ public final class Loader {
                     gateways,
                     load.labelled(label),
                     load.label(),
+                    part == 1 ? null : labelOfPart(load, part - 1),
                     sources.subList(from, to),
                     notes,
                     beforeCommit)
                 .run();
       } catch (SQLException e) {
+        if (is(e, SqlState.HISTORY_GONE)) {
+          throw e;
+        }
         String advice =
             is(e, SqlState.UNIQUE_VIOLATION)
                 ? from == 0 ? "" : "\n  The %d files before %s are saved.".formatted(from, label)
@@ -244,7 +253,7 @@ public final class Loader {
             streams,
             notes);
     try (attempt) {
-      return attempt.run(tidy, twin, abandoned, beforeCommit);
+      return attempt.run(tidy, twin, previous, abandoned, beforeCommit);
     } catch (SQLException e) {
       setBack = attempt.wasOpened() || (attempt.connected() && !is(e, SqlState.TABLE_BUSY));
       wasCutShort |= setBack;
