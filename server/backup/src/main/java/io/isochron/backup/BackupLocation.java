@@ -333,7 +333,7 @@ public final class BackupLocation {
     return out;
   }
 
-  Contents contents() {
+  public Contents contents() {
     if (!use(() -> store.list(prefix + SEAL)).contains(prefix + SEAL)) {
       throw SqlState.DAMAGED.error(
           description + " holds no finished backup: it was interrupted, or is elsewhere");

@@ -54,7 +54,7 @@ public record Servers(Secrets secrets) {
               .formatted(String.join(", ", roles())));
     }
     if (url != null) {
-      try (Server server = client(node, url, "isochron_trial")) {
+      try (Server server = client(node.role(), url, "isochron_trial")) {
         server.check();
       }
       TextFiles.write(file(node), url.strip() + "\n");
@@ -76,9 +76,10 @@ public record Servers(Secrets secrets) {
 
   /** The engine of a node that has a server behind it. */
   public Engine open(NodeConfig node, Disk disk) {
-    String url = TextFiles.read(Secrets.checkPrivate(file(node)));
+    String url = url(node);
     long place = new LocalDisk(secrets.folder(), disk.clusterId()).identity();
-    return ServerEngine.ofNode(namespace -> client(node, url, namespace), disk, node.name(), place);
+    return ServerEngine.ofNode(
+        namespace -> client(node.role(), url, namespace), disk, node.name(), place);
   }
 
   /** Gives a node's machine its URL, if it has one. */
@@ -92,8 +93,12 @@ public record Servers(Secrets secrets) {
     TextFiles.delete(file(node));
   }
 
-  private static Server client(NodeConfig node, String url, String namespace) {
-    return kind(node.role()).orElseThrow().client(ServerUrl.parse(url), namespace);
+  String url(NodeConfig node) {
+    return TextFiles.read(Secrets.checkPrivate(file(node)));
+  }
+
+  static Server client(String role, String url, String namespace) {
+    return kind(role).orElseThrow().client(ServerUrl.parse(url), namespace);
   }
 
   private Path file(NodeConfig node) {

@@ -1,11 +1,13 @@
 package io.isochron.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.backup.Backup;
-import io.isochron.backup.BackupLocation;
 import io.isochron.backup.Formation;
 import io.isochron.backup.Restore;
 import io.isochron.backup.standby.FormerColdFiles;
 import io.isochron.backup.standby.Promotion;
+import io.isochron.backup.standby.Snapshots;
 import io.isochron.backup.standby.Standby;
 import io.isochron.catalog.Command.Upgrade;
 import io.isochron.catalog.state.CatalogState;
@@ -19,6 +21,7 @@ import io.isochron.client.OperatorMethods.SiteReport;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
 import io.isochron.config.FolderLock;
+import io.isochron.config.FormerNamespaces;
 import io.isochron.config.TextFiles;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
@@ -26,16 +29,15 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
 import io.isochron.core.run.Done;
 import io.isochron.rpc.Address;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,8 +47,6 @@ import picocli.CommandLine.Option;
     footer =
         "%nWith --dir it starts a local cluster. With --config it takes the place of `cluster bootstrap`, once every node runs with an empty folder. On a former primary, or on a standby that has fallen too far behind, it makes that one follow again.")
 final class StandbyCommand implements Runnable {
-  private static final String SNAPSHOT = "standby-snapshot";
-  private static final String ARRIVING = SNAPSHOT + ".part";
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
   private static final Duration LONGEST_REST = Duration.ofMinutes(10);
 
@@ -78,6 +78,7 @@ final class StandbyCommand implements Runnable {
       Standby standby = new Standby(primary, own);
       watcher().ifPresent(StandbyWatcher::stop);
       try (var _ = cluster.excludeOtherRestores()) {
+        local().ifPresent(LocalCluster::settleRestore);
         if (!isFormed() || !attach(standby, config, limit)) {
           seed(standby, source, config, limit);
         }
@@ -90,13 +91,21 @@ final class StandbyCommand implements Runnable {
   }
 
   private Optional<StandbyWatcher> watcher() {
+    return local().map(LocalCluster::standbyWatcher);
+  }
+
+  private Optional<LocalCluster> local() {
     return Optional.ofNullable(cluster.target.folder)
         .filter(LocalCluster::existsIn)
-        .map(it -> LocalCluster.open(it).standbyWatcher());
+        .map(LocalCluster::open);
   }
 
   private SiteReport report() {
-    try (Operator operator = new Operator(cluster.target.file())) {
+    return reportOf(cluster.target.file());
+  }
+
+  private static SiteReport reportOf(ConfigFile site) {
+    try (Operator operator = Standby.observerOf(site)) {
       return operator.ask(OperatorMethods.SITE, Done.DONE);
     }
   }
@@ -121,15 +130,35 @@ final class StandbyCommand implements Runnable {
 
   /** A standby with changes that its primary has lost is left for the operator to decide on. */
   private void startAgainIfPassed(LocalCluster local, ConfigFile source, Duration limit) {
-    boolean isUnfinished = local.isBeingRestored();
-    Site.Upstream upstream = isUnfinished ? null : report().site().upstream();
-    if (!isUnfinished && (upstream == null || !upstream.needsSnapshot())) {
+    if (local.isBeingRestored()) {
+      try (var _ = cluster.excludeOtherRestores()) {
+        local.settleRestore();
+        if (local.isFormed()) {
+          local.up();
+        }
+      }
+    }
+    SiteReport found = local.isBeingRestored() ? null : report();
+    Site.Upstream upstream = found == null ? null : found.site().upstream();
+    if (found != null && (upstream == null || !upstream.needsSnapshot())) {
+      if (new FormerColdFiles(cluster.target.file()).isLastNoted(found.head().cluster())) {
+        try (var _ = cluster.excludeOtherRestores()) {
+          deleteLeftovers(cluster.target.file());
+        }
+      }
+      new FormerNamespaces(cluster.target.file()).clear();
       return;
     }
     try (Operator primary = new Operator(source, ClusterCommand::tell);
         var _ = cluster.excludeOtherRestores()) {
       Standby standby = new Standby(primary, cluster.target.file());
       if (upstream == null ? local.isBeingRestored() : standby.isTooFarBehind(upstream)) {
+        List<Path> unique = new Snapshots(cluster.target.file()).beyond(standby::primaryHas);
+        if (!unique.isEmpty()) {
+          throw SqlState.HISTORY_GONE.error(
+              "the backup %s has changes that the cluster in %s lacks; restore it, or run `isochron standby` to follow that cluster all the same"
+                  .formatted(unique.getFirst(), source.folder()));
+        }
         ClusterCommand.tell(Instant.now() + " this standby starts again from a snapshot");
         seed(standby, source, cluster.config(), limit);
       }
@@ -175,11 +204,11 @@ final class StandbyCommand implements Runnable {
         LocalCluster.open(folder).telling(ClusterCommand::tell).up();
       }
       if (outcome == Standby.Outcome.FOLLOWS && standby.awaitCaughtUp(operator, limit)) {
-        tidy();
+        tidy(own);
         return true;
       } else if (outcome == Standby.Outcome.DIVERGED) {
         StreamPosition end = operator.ask(OperatorMethods.SITE, Done.DONE).head();
-        Path kept = own.folder().resolve("superseded-%s-%d".formatted(end.cluster(), end.delta()));
+        Path kept = new Snapshots(own).superseded(end);
         keep(own, kept);
         System.out.println(
             "this cluster has changes that the primary lacks; they are kept in the backup " + kept);
@@ -196,7 +225,7 @@ final class StandbyCommand implements Runnable {
   private static void keep(ConfigFile own, Path folder) {
     boolean wasTried = Files.exists(folder);
     try {
-      Backup.resume(own, place(folder), ClusterCommand::tell);
+      Backup.resume(own, Snapshots.place(folder), ClusterCommand::tell);
     } catch (IsochronException e) {
       if (!wasTried || e.state() != SqlState.DAMAGED) {
         throw e;
@@ -211,29 +240,30 @@ final class StandbyCommand implements Runnable {
     ConfigFile own = cluster.target.file();
     Path folder = cluster.target.folder;
     LocalCluster local = folder == null ? null : LocalCluster.reserve(folder, config);
-    // The old data go only once a snapshot is whole, and a whole snapshot only for a newer one.
-    Path snapshot = own.folder().resolve(SNAPSHOT);
-    Path arriving = place(snapshot).isSealed() ? own.folder().resolve(ARRIVING) : snapshot;
+    Snapshots snapshots = new Snapshots(own);
+    keepSnapshotsUnless(standby::primaryHas, own);
+    // The old data go only once a snapshot is whole.
+    Path arriving = snapshots.makeRoom();
     boolean isInUse = false;
-    TextFiles.deleteTree(arriving);
     try {
-      CatalogState taken = standby.takeSnapshot(place(arriving));
+      CatalogState taken = standby.takeSnapshot(Snapshots.place(arriving));
       try (var _ = lockRole(own)) {
         if (folder != null && isFormed() && report().site().takesWrites()) {
           throw SqlState.CANCELLED.error("this cluster has been promoted meanwhile");
         }
-        if (!arriving.equals(snapshot)) {
-          replace(snapshot, arriving);
-        }
+        snapshots.use(arriving);
         isInUse = true;
         if (local != null && local.isFormed()) {
-          try (Operator operator = new Operator(own)) {
+          try (Operator operator = Standby.observerOf(own)) {
             new FormerColdFiles(own).noteIfOwn(Backup.latestState(operator), local::dataFolder);
           }
         }
         // This refuses a snapshot that the cluster cannot take, so it comes before the data go.
         Restore restore =
-            new Restore(place(snapshot), config, state -> standby.firstState(state, taken));
+            new Restore(
+                Snapshots.place(snapshots.current()),
+                config,
+                state -> standby.firstState(state, taken));
         if (local != null) {
           clear(local, source);
         }
@@ -241,7 +271,7 @@ final class StandbyCommand implements Runnable {
         System.out.println("starting from " + restore.describe());
         cluster.build(restore, config);
       }
-      tidy();
+      tidy(own);
     } finally {
       if (!isInUse) {
         TextFiles.deleteTree(arriving);
@@ -257,34 +287,29 @@ final class StandbyCommand implements Runnable {
     }
   }
 
-  /** Deletes what the start from a snapshot has left, whichever run made that start. */
-  private void tidy() {
-    ConfigFile own = cluster.target.file();
-    new Formation(own).end();
-    deleteSnapshots(own);
+  private static void keepSnapshotsUnless(Predicate<StreamPosition> isHeld, ConfigFile own) {
+    Snapshots snapshots = new Snapshots(own);
+    for (Path snapshot : snapshots.beyond(isHeld)) {
+      System.out.println(
+          "an earlier snapshot has changes that the primary lacks; it is kept as the backup "
+              + snapshots.keep(snapshot));
+    }
+  }
+
+  private static void tidy(ConfigFile own) {
     try {
-      new FormerColdFiles(own).deleteExcept(report().head().cluster());
+      deleteLeftovers(own);
     } catch (IsochronException e) {
-      ClusterCommand.tell("its former cold files stay until this is run again: " + e.getMessage());
+      ClusterCommand.tell("some former data stay until this is run again: " + e.getMessage());
     }
   }
 
-  private static void deleteSnapshots(ConfigFile own) {
-    TextFiles.deleteTree(own.folder().resolve(SNAPSHOT));
-    TextFiles.deleteTree(own.folder().resolve(ARRIVING));
-  }
-
-  private static BackupLocation place(Path folder) {
-    return BackupLocation.of(folder.toString(), Map.of());
-  }
-
-  private static void replace(Path old, Path by) {
-    TextFiles.deleteTree(old);
-    try {
-      Files.move(by, old);
-    } catch (IOException e) {
-      throw TextFiles.failure("rename", by, e);
-    }
+  /** Deletes what the start from a snapshot has left, whichever run made that start. */
+  private static void deleteLeftovers(ConfigFile own) {
+    new Formation(own).end();
+    new Snapshots(own).delete();
+    new FormerColdFiles(own).deleteExcept(reportOf(own).head().cluster());
+    new FormerNamespaces(own).clear();
   }
 
   private static void clear(LocalCluster local, ConfigFile primary) {
@@ -312,6 +337,7 @@ final class StandbyCommand implements Runnable {
   static void promote(ConfigFile file, boolean agreed) {
     try (Operator operator = new Operator(file, ClusterCommand::tell);
         var _ = lockRole(file)) {
+      var local = Optional.of(file.folder()).filter(LocalCluster::existsIn).map(LocalCluster::open);
       ReviewedPlan reviewed = ReviewedPlan.ofPromotion(file);
       Promotion plan = Promotion.plan(operator).orElse(null);
       if (plan == null) {
@@ -330,13 +356,14 @@ final class StandbyCommand implements Runnable {
                   .formatted(
                       plan.hasRival() ? "that other cluster is gone" : "that is what you want"));
         }
+        // A start from a snapshot may have been cut off, and its rerun would clear this cluster.
+        local.ifPresent(LocalCluster::markRestored);
         System.out.println("promoted at delta " + plan.carryOut());
       }
       reviewed.forget();
-      if (LocalCluster.existsIn(file.folder())) {
-        LocalCluster.open(file.folder()).standbyWatcher().retire();
-      }
-      deleteSnapshots(file);
+      local.ifPresent(it -> it.standbyWatcher().retire());
+      keepSnapshotsUnless(requireNonNull(reportOf(file).site().promotion()).theirs()::covers, file);
+      tidy(file);
     }
   }
 }

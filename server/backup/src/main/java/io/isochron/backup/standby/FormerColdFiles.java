@@ -51,6 +51,11 @@ public record FormerColdFiles(ConfigFile file) {
         .collect(Collectors.toSet());
   }
 
+  /** That is so from just before a cluster is formed until the others' files have been deleted. */
+  public boolean isLastNoted(UUID cluster) {
+    return noted().endsWith(cluster + "\n");
+  }
+
   public void note(UUID cluster) {
     TextFiles.write(list(), noted() + cluster + "\n");
   }

@@ -59,6 +59,14 @@ public final class Standby {
     }
   }
 
+  /**
+   * For questions to a site once a snapshot may have been taken. That gives this process the
+   * primary's format, which an ordinary request would pass on.
+   */
+  public static Operator observerOf(ConfigFile site) {
+    return new Operator(site).ofAnotherCluster();
+  }
+
   private PrimaryLink link() {
     return PrimaryLink.between(primary.file(), own);
   }
@@ -162,6 +170,12 @@ public final class Standby {
   /** Whether a standby of this primary has to start again, and would lose no change by that. */
   public boolean isTooFarBehind(Site.Upstream upstream) {
     return upstream.needsSnapshot() && !hasDiverged(upstream.position());
+  }
+
+  /** Whether the primary has every change up to a place in its own stream or its predecessor's. */
+  public boolean primaryHas(StreamPosition place) {
+    Site.Promotion promotion = source.site().promotion();
+    return promotion != null && promotion.theirs().covers(place) || !hasDiverged(place);
   }
 
   private boolean hasDiverged(StreamPosition position) {

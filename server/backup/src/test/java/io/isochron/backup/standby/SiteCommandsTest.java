@@ -2,6 +2,7 @@ package io.isochron.backup.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.BareSite;
 import io.isochron.catalog.Command;
@@ -51,6 +52,15 @@ class SiteCommandsTest {
               .takeSnapshot(BackupLocation.of(folder.resolve("snapshot").toString(), Map.of()));
       assertThat(primary.formats).containsExactly(Format.OLDEST_WRITTEN);
       assertThat(taken.lastIds().view()).as("replies have what a later format adds").isEqualTo(1);
+    }
+  }
+
+  @Test
+  void norDoesASiteThatMayYetKeepItsDataHearOfItsPrimarysFormat() {
+    try (BareSite own = new BareSite(folder);
+        Operator observer = Standby.observerOf(own.file)) {
+      assertThat(Backup.latestState(observer).clusterId()).isEqualTo(own.state().clusterId());
+      assertThat(own.formats).containsExactly(Format.OLDEST_WRITTEN);
     }
   }
 

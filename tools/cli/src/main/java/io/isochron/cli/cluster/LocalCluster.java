@@ -12,6 +12,7 @@ import io.isochron.client.Roster;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ColdConfig;
 import io.isochron.config.ConfigFile;
+import io.isochron.config.FormerNamespaces;
 import io.isochron.config.NodeConfig;
 import io.isochron.config.TextFiles;
 import io.isochron.core.error.IsochronException;
@@ -183,21 +184,19 @@ public final class LocalCluster {
    * Returns how many do, which leaves out any that has yet to be let in.
    */
   public long up() {
+    settleRestore();
     if (isBeingRestored()) {
-      if (!wasFormedByRestore()) {
-        throw SqlState.BAD_CONFIGURATION.error(
-            standbyWatcher()
-                .primary()
-                .map(
-                    it ->
-                        "the standby in %s was starting from a snapshot; run `isochron standby --from %s --dir %1$s`"
-                            .formatted(folder, it))
-                .orElse(
-                    "the restore into "
-                        + folder
-                        + " did not finish; run it again, or `isochron standby` if that began it, or delete the folder"));
-      }
-      markRestored();
+      throw SqlState.BAD_CONFIGURATION.error(
+          standbyWatcher()
+              .primary()
+              .map(
+                  it ->
+                      "the standby in %s was starting from a snapshot; run `isochron standby --from %s --dir %1$s`"
+                          .formatted(folder, it))
+              .orElse(
+                  "the restore into "
+                      + folder
+                      + " did not finish; run it again, or `isochron standby` if that began it, or delete the folder"));
     }
     long serving = serve();
     if (new Formation(file).hasBegun()) {
@@ -317,7 +316,10 @@ public final class LocalCluster {
     markRestoring();
     TextFiles.write(unformed(), "This cluster has yet to be bootstrapped.\n");
     down();
-    config().names().forEach(node -> TextFiles.deleteContents(dataFolder(node)));
+    for (NodeConfig node : config().nodes()) {
+      new FormerNamespaces(file).note(node, dataFolder(node.name()).resolve("engine"));
+      TextFiles.deleteContents(dataFolder(node.name()));
+    }
   }
 
   private void requireRestorable() {
@@ -331,7 +333,17 @@ public final class LocalCluster {
     TextFiles.write(restoring(), "A restore into this cluster has yet to finish.\n");
   }
 
-  private void markRestored() {
+  /**
+   * Counts the cluster as formed if an interrupted restore got so far. It may start the catalog.
+   */
+  public void settleRestore() {
+    if (isBeingRestored() && wasFormedByRestore()) {
+      markRestored();
+    }
+  }
+
+  /** From now on its data are a cluster's, which no restore may clear. */
+  public void markRestored() {
     TextFiles.delete(unformed());
     TextFiles.delete(restoring());
   }
