@@ -69,6 +69,47 @@ class MigrationStepsTest extends GatewayTest {
         .isEqualTo("plain,unique,check");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TEMP TABLE", "TABLE"})
+  void aNewTableIsFilledFromTheNamesakeThatItWillHide(String kind) throws SQLException {
+    one.run("CREATE SCHEMA #_s; CREATE VIEW #_v AS TABLE #; SET search_path = #_s, public");
+    one.run("CREATE " + kind + " # AS SELECT * FROM # WHERE id IN (SELECT id FROM #_v)");
+    one.run("CREATE " + kind + " #_v AS SELECT count(*) FROM #_v");
+    one.run("DELETE FROM public.#");
+    assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");
+    assertThat(one.run("TABLE #_v")).isEqualTo("2");
+  }
+
+  @Test
+  void defaultPrivilegesHoldTheirSchemaUntilTheyCommit() throws SQLException {
+    String grant =
+        "ALTER DEFAULT PRIVILEGES FOR USER #_ann IN SCHEMA #_s GRANT SELECT ON TABLES TO #_bob";
+    one.run("CREATE SCHEMA #_s; CREATE ROLE #_ann; CREATE ROLE #_bob");
+    one.run("BEGIN;" + grant);
+    two.refuses(SqlState.TABLE_BUSY, "DROP SCHEMA #_s");
+    one.run("ROLLBACK; BEGIN; DROP SCHEMA #_s");
+    two.refuses(SqlState.TABLE_BUSY, grant);
+  }
+
+  @Test
+  void aMoveOfRowsBehindAViewOfTheOldNameIsNotReverted() throws SQLException {
+    long move =
+        one.commit(
+            "BEGIN; CREATE TABLE #_n AS TABLE #; DROP TABLE #; CREATE VIEW # AS TABLE #_n; COMMIT");
+    one.refuses(SqlState.UNDEFINED_TABLE, "REVERT DELTA " + move);
+    assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void norIsAMoveOfValuesIntoAnotherColumn() throws SQLException {
+    long move =
+        one.commit(
+            "BEGIN; ALTER TABLE # ADD cents INT; UPDATE # SET cents = n * 100; ALTER TABLE # DROP n; COMMIT");
+    one.refuses(SqlState.NOT_SUPPORTED, "REVERT DELTA " + move);
+    assertThat(one.rows()).isEqualTo("1,a,1000;2,b,2000");
+  }
+
   @Test
   @ExpectedToFail(
       value = "pending checks name a generation, so a rebuild runs them first",

@@ -2,6 +2,7 @@ package io.isochron.core.schema;
 
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,16 @@ public sealed interface Constraint {
 
   default Timing timing() {
     return Timing.NOT_DEFERRABLE;
+  }
+
+  /** A check's, or a partial index's. */
+  default @Nullable StoredExpression condition() {
+    return null;
+  }
+
+  /** The same rule with any {@link #condition} replaced. */
+  default Constraint withCondition(UnaryOperator<StoredExpression> change) {
+    return this;
   }
 
   /** The ids of the columns without which it cannot stay. */
@@ -64,6 +75,11 @@ public sealed interface Constraint {
     public Check with(String newName, IntUnaryOperator ids) {
       return new Check(newName, condition.renumbered(ids), validated);
     }
+
+    @Override
+    public Check withCondition(UnaryOperator<StoredExpression> change) {
+      return new Check(name, change.apply(condition), validated);
+    }
   }
 
   /**
@@ -91,6 +107,18 @@ public sealed interface Constraint {
     public Unique with(String newName, IntUnaryOperator ids) {
       StoredExpression moved = where == null ? null : where.renumbered(ids);
       return new Unique(newName, map(columns, ids), moved, nullsDistinct, isIndex, timing);
+    }
+
+    @Override
+    public @Nullable StoredExpression condition() {
+      return where;
+    }
+
+    @Override
+    public Unique withCondition(UnaryOperator<StoredExpression> change) {
+      return where == null
+          ? this
+          : new Unique(name, columns, change.apply(where), nullsDistinct, isIndex, timing);
     }
   }
 

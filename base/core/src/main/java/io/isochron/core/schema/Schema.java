@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,15 @@ public record Schema(
         .withColumnReplaced(
             column,
             new Column(column.id(), column.name(), column.type(), column.notNull(), constant));
+  }
+
+  /** The same with each expression of its defaults and constraints replaced. */
+  public Schema withExpressions(UnaryOperator<StoredExpression> change) {
+    Map<Integer, ComputedDefault> changed = new TreeMap<>(defaults);
+    changed.replaceAll(
+        (_, it) -> new ComputedDefault(change.apply(it.expression()), it.identity()));
+    List<Constraint> rules = constraints.stream().map(it -> it.withCondition(change)).toList();
+    return new Schema(columns, keyIds, shardBy, changed, rules, shards);
   }
 
   /** The column with this {@link ColumnIds#nth place} among the ids, which no cast changes. */

@@ -25,6 +25,23 @@ public record StoredExpression(
     this(text, zone, columns, sequences, Map.of());
   }
 
+  /** Whether it names an enum. */
+  public boolean names(DataType type) {
+    return types.values().stream().anyMatch(it -> isCopyOf(type, it));
+  }
+
+  /** The same after an enum has got another name or more labels. */
+  public StoredExpression following(DataType old, DataType now) {
+    Map<String, DataType> current = new TreeMap<>(types);
+    current.replaceAll((_, it) -> isCopyOf(old, it) ? now : it);
+    return new StoredExpression(text, zone, columns, sequences, current);
+  }
+
+  /** Format 3 added no labels to a copy, and could give its id to another type. */
+  private static boolean isCopyOf(DataType type, DataType copy) {
+    return copy.isSameEnum(type) && copy.toString().equals(type.toString());
+  }
+
   public StoredExpression renumbered(IntUnaryOperator ids) {
     Map<String, Integer> moved = new TreeMap<>(columns);
     moved.replaceAll((_, id) -> ids.applyAsInt(id));

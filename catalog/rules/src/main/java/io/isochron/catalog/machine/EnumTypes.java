@@ -12,13 +12,16 @@ import io.isochron.catalog.state.UserType;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.EnumType;
 import io.isochron.core.schema.Schema;
+import io.isochron.core.schema.StoredExpression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Enum types. A change to one is a change to the columns of each table that uses it. */
@@ -76,6 +79,11 @@ final class EnumTypes {
                   .formatted(name, table.name()));
         }
         requireNoView(draft, name);
+        for (Table table : naming(draft, draft.before.type(name).type())) {
+          throw SqlState.DEPENDED_ON.error(
+              "cannot drop type %s because a default, constraint or index of table %s names it; drop that first, or add CASCADE"
+                  .formatted(name, table.name()));
+        }
         draft.types = draft.types.minus(name);
       }
     }
@@ -118,6 +126,30 @@ final class EnumTypes {
               .toList();
       Constraints.reshape(draft, table.id(), table.schema().withColumns(columns));
     }
+    UnaryOperator<StoredExpression> follow = it -> it.following(old.type(), now.type());
+    for (Table table : naming(draft, old.type())) {
+      draft.put(
+          table.withIndexes(table.indexes().stream().map(it -> it.withWhere(follow)).toList()));
+      Constraints.reshape(draft, table.id(), table.schema().withExpressions(follow));
+    }
+  }
+
+  /**
+   * The living tables with an expression that names a type. Before version 4 those do not count.
+   */
+  private static List<Table> naming(Draft draft, DataType type) {
+    return draft.tables.values().stream()
+        .filter(table -> draft.entryFormat >= 4 && table.droppedAt() == 0)
+        .filter(table -> expressions(table).anyMatch(it -> it.names(type)))
+        .toList();
+  }
+
+  private static Stream<StoredExpression> expressions(Table table) {
+    return Stream.of(
+            table.schema().defaults().values().stream().map(ComputedDefault::expression),
+            table.schema().constraints().stream().flatMap(it -> Stream.ofNullable(it.condition())),
+            table.indexes().stream().flatMap(it -> Stream.ofNullable(it.where())))
+        .flatMap(it -> it);
   }
 
   private static Column following(Column column, DataType type) {

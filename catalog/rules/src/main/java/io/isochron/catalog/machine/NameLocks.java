@@ -10,6 +10,7 @@ import static io.isochron.catalog.state.NameLock.Mode.USE;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.ProfileChange;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.Index;
@@ -79,6 +80,11 @@ public final class NameLocks {
       case Command.ChangeProfile it -> {
         needed.add(USER, it.user(), ALTER);
         Profiles.otherUser(it.change()).ifPresent(other -> needed.add(USER, other, ALTER));
+        if (it.change() instanceof ProfileChange.GrantByDefault(_, var grant)
+            && grant.schema() != null
+            && state.formatVersion() >= 4) {
+          needed.add(SCHEMA, grant.schema(), USE);
+        }
       }
       case Command.AlterUser it -> needed.add(USER, it.name(), ALTER);
       case Command.AlterSequence _,

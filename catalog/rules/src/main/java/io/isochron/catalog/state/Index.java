@@ -5,6 +5,7 @@ import io.isochron.core.schema.IndexKey;
 import io.isochron.core.schema.StoredExpression;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,10 @@ public record Index(
         name,
         columns.stream().map(ids::applyAsInt).toList(),
         where == null ? null : where.renumbered(ids));
+  }
+
+  public Index withWhere(UnaryOperator<StoredExpression> change) {
+    return where == null ? this : new Index(name, columns, change.apply(where));
   }
 
   boolean needsOnly(List<Integer> ids) {

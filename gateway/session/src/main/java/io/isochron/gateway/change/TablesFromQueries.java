@@ -8,6 +8,7 @@ import io.isochron.gateway.read.SearchPath;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.Planned;
+import io.isochron.sql.Tables;
 import io.isochron.sql.statement.ColumnDefinition;
 import io.isochron.sql.statement.DefaultDefinition;
 import io.isochron.sql.statement.Source;
@@ -85,9 +86,29 @@ public final class TablesFromQueries {
                         insert,
                         new ArrayList<>(parameters.types()),
                         session.settings().zone(),
-                        tables,
+                        name -> tables.resolve(asPlanned(name, table, select, state)),
                         session.memory(),
                         session.cancellation()::check));
     return new Result.Completed(inserted.tag().replace("INSERT 0", "SELECT"));
+  }
+
+  /** Keeps the new table from hiding a namesake that the query found further along the path. */
+  private static Tables.Reference asPlanned(
+      Tables.Reference reference, TableName created, Planned.Select select, CatalogState state) {
+    Tables.Relation found = select.resolved().get(reference);
+    if (reference.name().schema() != null
+        || reference.view() != null
+        || reference.ofType()
+        || !reference.name().name().equals(created.name())
+        || found == null
+        || !(found instanceof Tables.Stored || state.views().containsKey(found.name()))) {
+      return reference;
+    }
+    return new Tables.Reference(
+        new TableName(state.access().schemaOf(found.name()), created.name()),
+        reference.period(),
+        reference.arguments(),
+        false,
+        null);
   }
 }

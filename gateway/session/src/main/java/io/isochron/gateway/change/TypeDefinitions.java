@@ -4,14 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.TypeChange;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Index;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.StoredExpression;
 import io.isochron.gateway.read.ViewContents;
 import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.SessionState;
@@ -25,6 +29,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** CREATE, ALTER and DROP TYPE. They block. */
 public final class TypeDefinitions {
@@ -110,7 +115,7 @@ public final class TypeDefinitions {
   }
 
   /**
-   * Drops the views and columns of some types.
+   * Drops the views, columns, defaults, constraints and indexes that depend on some types.
    *
    * @param isGoing whether the caller is about to drop the whole table of a stored name
    */
@@ -150,6 +155,45 @@ public final class TypeDefinitions {
                 null));
       }
     }
+    Predicate<@Nullable StoredExpression> namesAny =
+        it ->
+            it != null && types.stream().anyMatch(type -> it.names(before.state.type(type).type()));
+    session
+        .definitions()
+        .submit(
+            session.definitions().known().state().tables().values().stream()
+                .filter(it -> it.droppedAt() == 0 && !isGoing.test(it.name()))
+                .flatMap(it -> droppingExpressions(it, namesAny).stream())
+                .toList());
+  }
+
+  private static List<Command.Definition> droppingExpressions(
+      Table table, Predicate<@Nullable StoredExpression> goes) {
+    List<Command.Definition> commands = new ArrayList<>();
+    table
+        .schema()
+        .defaults()
+        .forEach(
+            (id, it) -> {
+              if (goes.test(it.expression())) {
+                String column = table.schema().column(id).name();
+                commands.add(
+                    new Command.ChangeConstraints(
+                        table.id(), new ConstraintChange.SetDefault(column, null, null)));
+              }
+            });
+    for (Constraint it : table.schema().constraints()) {
+      if (goes.test(it.condition())) {
+        commands.add(
+            new Command.ChangeConstraints(table.id(), new ConstraintChange.Drop(it.name(), true)));
+      }
+    }
+    for (Index it : table.indexes()) {
+      if (goes.test(it.where())) {
+        commands.add(new Command.DropIndexes(List.of(it.name())));
+      }
+    }
+    return commands;
   }
 
   /** By the ids of living tables. */

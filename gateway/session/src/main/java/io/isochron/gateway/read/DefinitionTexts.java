@@ -68,8 +68,8 @@ public record DefinitionTexts(CatalogObjects objects) {
     return Renaming.ofSequences(
         Renaming.ofTypes(
             text,
-            name ->
-                Optional.ofNullable(stored.types().get(name))
+            path ->
+                Optional.ofNullable(stored.types().get(String.join(".", path)))
                     .map(new CatalogTypes(objects)::sqlName)),
         string ->
             Optional.ofNullable(stored.sequences().get(string))

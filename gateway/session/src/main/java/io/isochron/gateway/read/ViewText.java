@@ -49,7 +49,11 @@ record ViewText(CatalogObjects objects, Tables tables, View view) {
                 .collect(Collectors.joining(", ")));
   }
 
-  private Optional<String> type(String name) {
+  private Optional<String> type(List<String> path) {
+    if (path.size() > 1) {
+      return Optional.empty();
+    }
+    String name = path.getFirst();
     return Optional.of(
             Namespace.storedName(view.homes().getOrDefault(name, Namespace.PUBLIC), name))
         .filter(it -> objects.state().types().containsKey(it) && !objects.isVisibleType(it))

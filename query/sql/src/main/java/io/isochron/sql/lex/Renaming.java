@@ -117,13 +117,23 @@ public final class Renaming {
     return it.out.toString().strip();
   }
 
-  /** Replaces the names without a schema that follow {@code ::}. */
-  public static String ofTypes(String text, Function<String, Optional<String>> type) {
+  /** Replaces the names, of one part or more, of the types that values are cast to. */
+  public static String ofTypes(String text, Function<List<String>, Optional<String>> type) {
     Renaming it = new Renaming(text);
-    for (boolean isType = false; !it.tokens.atEnd(); ) {
+    Deque<Boolean> inCast = new ArrayDeque<>(List.of(false));
+    for (Token previous = null; !it.tokens.atEnd(); ) {
       Token token = it.tokens.next();
-      it.write(token, isType && !it.tokens.at(".") ? type.apply(token.text()) : Optional.empty());
-      isType = token.is("::");
+      if (previous != null && (previous.is("::") || previous.is("as") && inCast.element())) {
+        it.writeItem(token, type);
+      } else {
+        it.write(token, Optional.empty());
+      }
+      if (token.is("(")) {
+        inCast.push(previous != null && previous.is("cast"));
+      } else if (token.is(")") && inCast.size() > 1) {
+        inCast.pop();
+      }
+      previous = token;
     }
     return it.out.toString().strip();
   }
