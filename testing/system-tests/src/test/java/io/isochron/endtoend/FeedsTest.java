@@ -55,6 +55,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands {@code follow} and {@code ingest}, with a real broker. */
 class FeedsTest extends OnCluster {
@@ -372,6 +373,26 @@ class FeedsTest extends OnCluster {
   }
 
   @Test
+  void aChangeOfKeySetsOffNoDeleteOfRowsThatTheSourceKeeps() throws Exception {
+    first.run(
+        "CREATE TABLE depot (id INT PRIMARY KEY, body INT REFERENCES depot ON UPDATE CASCADE ON DELETE CASCADE)",
+        "INSERT INTO depot VALUES (1, NULL), (2, 1)");
+    produce("depot", 0, List.of(EVENT.formatted("c", "after", 3, 2, 0)));
+    produce("depot", 0, List.of(EVENT.formatted("d", "before", 1, null, 1)), "__debezium.newkey");
+    produce("depot", 0, List.of(EVENT.formatted("c", "after", 7, null, 1)), "__debezium.oldkey");
+    String ingest = "ingest depot --from kafka:/depot --format debezium --once --interval 1min";
+    run(ingest + " --max-records 2").succeeded();
+    assertThat(first.rows("TABLE depot")).hasSize(3).contains("2,7", "3,2");
+
+    produce("depot", 0, List.of(EVENT.formatted("c", "after", 8, null, 2)), "__debezium.oldkey");
+    produce("depot", 1, List.of(EVENT.formatted("d", "before", 7, null, 2)), "__debezium.newkey");
+    run(ingest).succeeded();
+    produce("depot", 0, List.of(EVENT.formatted("d", "before", 8, null, 3)), "__debezium.newkey");
+    assertThat(run(ingest).failed()).contains("would set off ON DELETE");
+    assertThat(first.rows("TABLE depot")).hasSize(3).contains("2,8", "3,2");
+  }
+
+  @Test
   void anUpdateThatLacksTheLargeValuesOfAnUnknownRowStopsIngest() throws Exception {
     first.run("CREATE TABLE compacted (id INT PRIMARY KEY, body TEXT)");
     produce("compacted", 0, List.of(EVENT.formatted("u", "after", 1, UNLOGGED, 1)));
@@ -579,6 +600,33 @@ class FeedsTest extends OnCluster {
     run("ingest spread --from kafka:/spread --once").succeeded();
     assertThat(first.rows("SELECT round, count(*) FROM spread GROUP BY 1"))
         .containsExactly("2,9000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "csv"})
+  void soItDoesIfThatIsOfAnotherSeriesOfLabels(String format) throws Exception {
+    String name = "wide_" + format;
+    first.run("CREATE TABLE %s (id INT PRIMARY KEY, round INT)".formatted(name));
+    try (Admin admin = admin()) {
+      admin.createTopics(List.of(new NewTopic(name, 65, (short) 1))).all().get();
+    }
+    long began = System.currentTimeMillis();
+    List<ProducerRecord<String, String>> records = new ArrayList<>();
+    for (int n = 0; n < 100; n++) {
+      int id = n % 50;
+      int round = n / 50;
+      String value =
+          (format.equals("csv") ? "%d,%d" : "{\"id\":%d,\"round\":%d}").formatted(id, round);
+      records.add(new ProducerRecord<>(name, (id + round) % 2 * 64, began + n, "k" + id, value));
+    }
+    produce(records);
+    String told =
+        run("ingest %s --from kafka:/%1$s --format %s --once --interval 1min"
+                .formatted(name, format))
+            .succeeded();
+    assertThat(first.rows("SELECT round, count(*) FROM %s GROUP BY 1".formatted(name)))
+        .containsExactly("1,50");
+    assertThat(told.lines().filter(it -> it.startsWith("delta "))).hasSize(3);
   }
 
   @Test

@@ -71,7 +71,8 @@ final class CsvDecoder implements Decoder {
   private Line line(ConsumerRecord<?, ?> record, byte[] csv) {
     List<String> fields = table.ties() == RowTies.NONE ? List.of() : fields(csv);
     if (fields.size() != names.size()) {
-      return new Line(record.partition(), record.offset(), columns, csv, 0, Line.Effect.ANY);
+      return new Line(
+          record.partition(), record.offset(), columns, csv, Line.UNREAD_KEY, Line.Effect.ANY);
     }
     keys.begin();
     for (int place = 0; place < names.size(); place++) {

@@ -93,7 +93,9 @@ final class DebeziumDecoder implements Decoder {
           : read;
     }
     if (unlogged.isEmpty()) {
-      return has(record, OLD_KEY) ? read.as(new KeyChange.To(source(value, envelope)), null) : read;
+      return has(record, OLD_KEY)
+          ? read.as(new KeyChange.To(source(value, envelope), line.keyValues()), null)
+          : read;
     }
     Unlogged lacking = new Unlogged(line.keyValues(), unlogged);
     if (lacking.key().isEmpty()) {
@@ -104,7 +106,10 @@ final class DebeziumDecoder implements Decoder {
           lacking.refusal("Kafka may have compacted their last change away"));
     }
     return read.as(
-        envelope.op.equals("u") ? null : new KeyChange.To(source(value, envelope)), lacking);
+        envelope.op.equals("u")
+            ? null
+            : new KeyChange.To(source(value, envelope), line.keyValues()),
+        lacking);
   }
 
   /** Null unless the source has surely logged a value outside the key. */

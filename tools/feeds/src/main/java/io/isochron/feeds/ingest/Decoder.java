@@ -35,7 +35,10 @@ interface Decoder {
       try {
         boolean skipped =
             !skips.isEmpty() && skips.stream().anyMatch(it -> it.covers(partition, offset));
-        lines.add(skipped ? Line.passing(partition, offset) : decode(record));
+        lines.add(
+            skipped
+                ? Line.passing(partition, offset)
+                : decode(record).underRecordKey(record.key()));
       } catch (IsochronException e) {
         return new Decoded(
             lines, new BadRecord(partition, offset, e.state().code(), e.getMessage()));

@@ -10,6 +10,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.feeds.GatewayLink;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.function.Consumer;
@@ -38,6 +39,9 @@ final class DeltaWriter {
     /** The table is not the one that the lines were made for. */
     record TableChanged() implements Outcome {}
 
+    /** The lines ended within a change of key, so they are to be cut again from its start. */
+    record CutBadly() implements Outcome {}
+
     record Refused(BadRecord record) implements Outcome {}
   }
 
@@ -46,6 +50,7 @@ final class DeltaWriter {
   private final Position position;
   private final List<Offsets> offsets;
   private final Consumer<String> progress;
+  private boolean hasAdvanced;
 
   DeltaWriter(GatewayLink link, TargetTable table, Position position, Consumer<String> progress) {
     this.link = link;
@@ -72,7 +77,7 @@ final class DeltaWriter {
           last.followedBy(
               numbers.subList(last.firstPartition(), last.firstPartition() + last.next().size()));
       if (!next.next().equals(last.next())) {
-        Outcome outcome = commit(next, List.of(), _ -> {});
+        Outcome outcome = commit(next, List.of(), new KeyMoves(table, List.of()), _ -> {});
         if (!(outcome instanceof Outcome.Saved)) {
           return outcome;
         }
@@ -83,16 +88,13 @@ final class DeltaWriter {
   }
 
   Outcome write(List<Line> lines) throws SQLException {
-    Outcome outcome = new Outcome.Saved();
-    for (int series = 0; series < offsets.size() && outcome instanceof Outcome.Saved; series++) {
-      outcome =
-          write(
-              series,
-              offsets.size() == 1
-                  ? lines
-                  : lines.stream().filter(offsets.get(series)::covers).toList());
+    for (List<Line> turn : SeriesOrder.turns(lines, offsets.size(), !table.key().isEmpty())) {
+      Outcome outcome = write(Offsets.seriesOf(turn.getFirst()), turn);
+      if (!(outcome instanceof Outcome.Saved)) {
+        return outcome;
+      }
     }
-    return outcome;
+    return new Outcome.Saved();
   }
 
   /** Not every refusal names a line, so refused lines are written in halves until one is left. */
@@ -101,17 +103,20 @@ final class DeltaWriter {
       return new Outcome.Saved();
     }
     Offsets next = offsets.get(series).after(lines);
-    List<List<Line>> runs = table.ties().runs(lines);
+    List<List<Line>> runs = runs(lines);
     if (runs.size() > MOST_STATEMENTS) {
       return writeInHalves(series, lines);
     }
     try {
-      Outcome outcome = commit(next, runs, progress);
+      Outcome outcome = commit(next, runs, new KeyMoves(table, lines), progress);
       if (outcome instanceof Outcome.Saved) {
         offsets.set(series, next);
+        hasAdvanced = true;
       }
-      if (!(outcome instanceof Outcome.Refused) || lines.size() == 1) {
+      if (!(outcome instanceof Outcome.Refused)) {
         return outcome;
+      } else if (lines.size() == 1) {
+        return hasAdvanced && isMoved(lines.getFirst()) ? new Outcome.CutBadly() : outcome;
       }
     } catch (ServerError e) {
       String state = String.valueOf(e.getSQLState());
@@ -131,6 +136,22 @@ final class DeltaWriter {
     return writeInHalves(series, lines);
   }
 
+  /** Each half of a move of a key begins a run, so that its update can come before it. */
+  private List<List<Line>> runs(List<Line> lines) {
+    List<List<Line>> runs = new ArrayList<>();
+    for (int from = 0, at = 1; at <= lines.size(); at++) {
+      if (at == lines.size() || isMoved(lines.get(at))) {
+        runs.addAll(table.ties().runs(lines.subList(from, at)));
+        from = at;
+      }
+    }
+    return runs;
+  }
+
+  private boolean isMoved(Line line) {
+    return table.movesKeys() && line.keyChange() != null;
+  }
+
   private Outcome writeInHalves(int series, List<Line> lines) throws SQLException {
     Outcome first = write(series, lines.subList(0, lines.size() / 2));
     return first instanceof Outcome.Saved
@@ -138,10 +159,10 @@ final class DeltaWriter {
         : first;
   }
 
-  private Outcome commit(Offsets next, List<List<Line>> runs, Consumer<String> told)
+  private Outcome commit(Offsets next, List<List<Line>> runs, KeyMoves moves, Consumer<String> told)
       throws SQLException {
     try {
-      return link.retrying(connection -> commit(connection, next, runs, told));
+      return link.retrying(connection -> commit(connection, next, runs, moves, told));
     } catch (ServerError e) {
       if (ServerError.is(e, SqlState.UNIQUE_VIOLATION)
           && !link.retrying(it -> Offsets.ofLabel(it, "delta", next.label())).isEmpty()) {
@@ -152,7 +173,11 @@ final class DeltaWriter {
   }
 
   private Outcome commit(
-      WireConnection connection, Offsets next, List<List<Line>> runs, Consumer<String> told)
+      WireConnection connection,
+      Offsets next,
+      List<List<Line>> runs,
+      KeyMoves moves,
+      Consumer<String> told)
       throws SQLException {
     connection.run(
         "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '1min'; SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL own_changes = 'visible'; SET LOCAL label = %s; SET LOCAL fingerprint = %s; LOCK TABLE %s"
@@ -167,6 +192,7 @@ final class DeltaWriter {
       return new Outcome.Overtaken();
     }
     for (List<Line> run : runs) {
+      moves.precede(connection, run.getFirst());
       BadRecord bad = unfitAmong(connection, run);
       if (bad != null) {
         connection.run("ROLLBACK");
@@ -185,6 +211,13 @@ final class DeltaWriter {
   /** Null if the table's rows are as the lines assume. Of several lines, it may name another. */
   private @Nullable BadRecord unfitAmong(WireConnection connection, List<Line> run)
       throws SQLException {
+    if (table.movesKeys()
+        && run.getFirst().keyChange() instanceof KeyChange.From from
+        && !connection.run("SELECT 1" + table.rowsOf(List.of(from.key()))).isEmpty()) {
+      return unfit(
+          run.getFirst(),
+          "it changes a row's key, but its create is not at hand, and a delete would set off ON DELETE; give the row its new key yourself");
+    }
     if (run.stream().allMatch(it -> it.doubtfulKey() == null && it.unlogged() == null)) {
       return null;
     }

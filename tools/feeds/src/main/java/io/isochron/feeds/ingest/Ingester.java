@@ -127,7 +127,7 @@ public final class Ingester {
       case Outcome.Saved() -> {
         return atEnd && rows.hasWrittenAll();
       }
-      case Outcome.TableChanged() -> {}
+      case Outcome.TableChanged(), Outcome.CutBadly() -> {}
       case Outcome.Overtaken() -> awaitQuiet(reader, layout, table);
       case Outcome.Refused(BadRecord record) -> {
         if (link.retrying(table::isCurrent)) {

@@ -10,6 +10,6 @@ sealed interface KeyChange {
   /** The delete, with its row's key as {@link LineBuilder#keyValues} gives it. */
   record From(String id, String key) implements KeyChange {}
 
-  /** The create. */
-  record To(String id) implements KeyChange {}
+  /** The create, with the new key. */
+  record To(String id, String key) implements KeyChange {}
 }

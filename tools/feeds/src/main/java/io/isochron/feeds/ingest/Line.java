@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.client.Sql;
 import io.isochron.core.bytes.Bytes;
+import io.isochron.core.bytes.Hash;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the list of the COPY that takes it; empty if it changes nothing
  * @param csv with its line end
  * @param keyHash equal for two lines that may concern one row
+ * @param recordKeyHash that of the key which its record has in Kafka
  */
 record Line(
     int partition,
@@ -23,9 +25,10 @@ record Line(
     Effect effect,
     @Nullable KeyChange keyChange,
     @Nullable Unlogged unlogged,
-    @Nullable DoubtfulKey doubtfulKey) {
+    @Nullable DoubtfulKey doubtfulKey,
+    long recordKeyHash) {
   Line(int partition, long offset, String columns, byte[] csv, long keyHash, Effect effect) {
-    this(partition, offset, columns, csv, keyHash, effect, null, null, null);
+    this(partition, offset, columns, csv, keyHash, effect, null, null, null, 0);
   }
 
   /** What a line does to its row. */
@@ -41,17 +44,47 @@ record Line(
   /** The hash of a line that leaves its key to a default, and so may concern any row. */
   static final long ANY_KEY = Long.MIN_VALUE;
 
+  /** That of every line, where no column of the key is hashed. */
+  static final long UNREAD_KEY = 0;
+
   /** One that only moves its partition's position past an offset. */
   static Line passing(int partition, long offset) {
     return new Line(partition, offset, "", Bytes.EMPTY, 0, Effect.UPSERT);
   }
 
   Line as(@Nullable KeyChange half, @Nullable Unlogged lacking) {
-    return new Line(partition, offset, columns, csv, keyHash, effect, half, lacking, doubtfulKey);
+    return new Line(
+        partition,
+        offset,
+        columns,
+        csv,
+        keyHash,
+        effect,
+        half,
+        lacking,
+        doubtfulKey,
+        recordKeyHash);
   }
 
   Line doubting(@Nullable DoubtfulKey key) {
-    return new Line(partition, offset, columns, csv, keyHash, effect, keyChange, unlogged, key);
+    return new Line(
+        partition, offset, columns, csv, keyHash, effect, keyChange, unlogged, key, recordKeyHash);
+  }
+
+  Line underRecordKey(byte @Nullable [] key) {
+    return key == null
+        ? this
+        : new Line(
+            partition,
+            offset,
+            columns,
+            csv,
+            keyHash,
+            effect,
+            keyChange,
+            unlogged,
+            doubtfulKey,
+            Hash.of(key));
   }
 
   /** With a line of CSV for its unlogged columns. */
@@ -60,7 +93,17 @@ record Line(
     byte[] joined = Arrays.copyOf(values, values.length + csv.length);
     joined[values.length - 1] = ',';
     System.arraycopy(csv, 0, joined, values.length, csv.length);
-    return new Line(partition, offset, more + ", " + columns, joined, keyHash, effect);
+    return new Line(
+        partition,
+        offset,
+        more + ", " + columns,
+        joined,
+        keyHash,
+        effect,
+        keyChange,
+        null,
+        null,
+        recordKeyHash);
   }
 
   boolean hasRow() {

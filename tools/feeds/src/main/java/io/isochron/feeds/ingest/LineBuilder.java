@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes a {@link Line} from values in PostgreSQL's spelling, which may come in any order. */
 final class LineBuilder {
   static final int IGNORED = -1;
+  private static final long HASH_SEED = 0x9E3779B97F4A7C15L;
 
   /** The kinds whose equal values are stored alike. */
   private static final Set<DataType.Kind> HASHED =
@@ -279,7 +280,7 @@ final class LineBuilder {
   }
 
   long keyHash(ConsumerRecord<?, ?> record) {
-    long hash = hasKey() ? 0 : record.offset();
+    long hash = !hasKey() ? record.offset() : hashed.isEmpty() ? Line.UNREAD_KEY : HASH_SEED;
     for (KeyColumn each : hashed) {
       if (given.get(each.column) && starts[each.column] >= 0) {
         each.parsed.truncate(0);

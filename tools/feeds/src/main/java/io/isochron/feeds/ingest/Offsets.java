@@ -66,11 +66,11 @@ record Offsets(String series, long number, int firstPartition, List<Long> next) 
             .anyMatch(stored -> (fingerprint() + ",").startsWith(stored + ","));
   }
 
-  boolean covers(Line line) {
-    return line.partition() / PARTITIONS == firstPartition / PARTITIONS;
+  static int seriesOf(Line line) {
+    return line.partition() / PARTITIONS;
   }
 
-  /** These offsets once a delta has applied some lines, all of which they cover. */
+  /** These offsets once a delta has applied some lines, all of their own series. */
   Offsets after(List<Line> lines) {
     long[] moved = next.stream().mapToLong(Long::longValue).toArray();
     for (Line line : lines) {

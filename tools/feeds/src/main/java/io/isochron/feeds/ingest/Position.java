@@ -73,8 +73,6 @@ final class Position {
   }
 
   long deltaThatApplied(WireConnection connection, Line line) throws SQLException {
-    return series(Fact.OFFSETS)
-        .get(line.partition() / Offsets.PARTITIONS)
-        .deltaThatApplied(connection, line);
+    return series(Fact.OFFSETS).get(Offsets.seriesOf(line)).deltaThatApplied(connection, line);
   }
 }

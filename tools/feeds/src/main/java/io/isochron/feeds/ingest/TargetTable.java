@@ -12,6 +12,7 @@ import java.util.List;
  * @param origin tells it from any other of its name, and outlasts a rebuild
  * @param key the names of its key's columns; none if it has no key
  * @param numbered the names of the columns whose defaults come from sequences
+ * @param movesKeys whether it needs {@link KeyMoves}
  */
 record TargetTable(
     String sqlName,
@@ -19,8 +20,10 @@ record TargetTable(
     List<Field> columns,
     List<String> key,
     List<String> numbered,
-    RowTies ties) {
+    RowTies ties,
+    boolean movesKeys) {
   static TargetTable describe(WireConnection connection, String sqlName) throws SQLException {
+    RowTies ties = RowTies.of(connection, sqlName);
     return new TargetTable(
         sqlName,
         originOf(connection, sqlName),
@@ -39,7 +42,8 @@ record TargetTable(
             ORDER BY attnum
             """
                 .formatted(Sql.literal(sqlName))),
-        RowTies.of(connection, sqlName));
+        ties,
+        ties != RowTies.NONE && KeyMoves.areNeededIn(connection, sqlName));
   }
 
   static String originOf(WireConnection connection, String sqlName) throws SQLException {

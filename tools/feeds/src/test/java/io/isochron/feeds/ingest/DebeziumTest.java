@@ -25,7 +25,8 @@ class DebeziumTest {
               new Field("span", DataType.INTERVAL)),
           List.of("id"),
           List.of(),
-          RowTies.NONE);
+          RowTies.NONE,
+          false);
 
   private Ingest.Connector connector = new Ingest.Connector(null, null, false);
 

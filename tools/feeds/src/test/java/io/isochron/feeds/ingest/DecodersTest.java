@@ -29,7 +29,8 @@ class DecodersTest {
               new Field("tags", DataType.TEXT.array())),
           List.of("id"),
           List.of(),
-          RowTies.NONE);
+          RowTies.NONE,
+          false);
 
   private final Decoder json = new JsonDecoder(new LineBuilder(TABLE, false));
   private final Decoder debezium =

@@ -1,0 +1,13 @@
+# A change of key at Debezium's source deleted rows by `ON DELETE CASCADE`
+
+**Found by** a model tester of clients. In a tree of rows, the grandchildren of a renumbered row were gone for good.
+
+**Cause.** The change comes as a delete and a create. The source has events for the rows that refer to the key, but none for those that refer to them, or to a unique column.
+
+**Fix.** In a table whose delete actions reach such rows, an `UPDATE` of the key precedes the two halves (`KeyMoves`). A delta that would end between them is cut again. If the row still has its old key at the delete, `ingest` stops.
+
+**Left.** It knows only the foreign keys of tables that its user can see.
+
+**Test.** `FeedsTest.aChangeOfKeySetsOffNoDeleteOfRowsThatTheSourceKeeps`.
+
+**Cost.** In such tables a change of key takes four statements and needs `SELECT`. One whose halves are far apart stops `ingest`.

@@ -1,0 +1,37 @@
+package io.isochron.feeds.ingest;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Divides lines among deltas, each of which can move only one series of {@link Offsets}. */
+final class SeriesOrder {
+  private SeriesOrder() {}
+
+  /** The series take turns, as few as keep the lines of each partition and each row in order. */
+  static List<List<Line>> turns(List<Line> lines, int seriesCount, boolean hasKey) {
+    if (seriesCount == 1) {
+      return lines.isEmpty() ? List.of() : List.of(lines);
+    }
+    Map<Integer, List<Line>> turns = new TreeMap<>();
+    Map<Integer, Integer> ofPartition = new HashMap<>();
+    Map<Long, Integer> ofRow = new HashMap<>();
+    for (Line line : lines) {
+      boolean namesRow = hasKey && line.hasRow() && line.keyHash() != Line.ANY_KEY;
+      long row = line.keyHash() != Line.UNREAD_KEY ? line.keyHash() : line.recordKeyHash();
+      int earliest =
+          Math.max(
+              ofPartition.getOrDefault(line.partition(), 0),
+              namesRow ? ofRow.getOrDefault(row, 0) : 0);
+      int turn = earliest + Math.floorMod(Offsets.seriesOf(line) - earliest, seriesCount);
+      turns.computeIfAbsent(turn, _ -> new ArrayList<>()).add(line);
+      ofPartition.put(line.partition(), turn);
+      if (namesRow) {
+        ofRow.put(row, turn);
+      }
+    }
+    return List.copyOf(turns.values());
+  }
+}
