@@ -15,16 +15,13 @@ is stale unless Execute had already arrived.
 The first fix missed `DECLARE`, `COPY` and `EXPLAIN`, as a second model tester found. Nobody is told of their inner query's columns, so those may now always change
 (`aCursorIsDeclared...`, seen to fail first).
 
-**Still open.** A client that has been sent a description before its Execute gets 0A000. PostgreSQL 18 was run on twelve such cases. If the transaction ends
+**What that left.** A client that had been sent a description before its Execute got 0A000. PostgreSQL 18 was run on twelve such cases. If the transaction ends
 in between, it gives 0A000 too. Within one it has the `ALTER TABLE` wait, and answers with the described columns.
-`DescribedColumnsTest.aQueryIsAnsweredThoughItsTableIsAltered...` is expected to fail.
+[A later fix](query-refused-after-its-description.md) covers queries under snapshot isolation.
 
 **Two attempts failed, and were undone.** The first read the latest delta under the described columns, if columns had only been added or renamed. A model tester lost updates with it at once: a
 name had passed to another column, or an added one had been filled, and the transaction wrote back old values without 40001. The second kept them only if columns were added and no row had changed since.
 Still `SELECT *, read_delta()` lacked a column that this delta has, and a `RETURNING *` lacked one of a table that had been made anew.
-
-**Why no safe fix is left.** No result has both the described columns and the latest delta, and an earlier delta would miss acknowledged writes. Only a lock in the catalog for every Parse could
-hold the `ALTER TABLE` up, and readers take none.
 
 **Test.** `DefinitionsTest.anUnnamedStatementIsAnswered...` was expected to fail, and did; it now also checks the columns, and `RETURNING`.
 `ProtocolTest.aPortalsDescription...` guards the order of the replies. On real processes, psycopg reads beside a stream of `ALTER TABLE` with no error.

@@ -6,9 +6,8 @@
 
 **Cause.** Parts count as earlier than every other statement, but that one had made its rows whole before they existed.
 
-**Fix.** The write's basis lists the tables on whose rows such statements depended, and the commit refuses a key that a part has changed too. Nothing
-is lost now, but two changes of different columns are still not merged.
+**Fix.** The write's basis lists the tables on whose rows such statements depended, and the commit refuses a key that a part has changed too. Changes of only some columns are [merged](part-not-merged-with-earlier-change.md).
 
-**Test.** `WritePartsTest.aPartIsNotLostToAChangeThatReadItsRowBeforeTheWriteWasShared`. The merge has a test that is expected to fail.
+**Test.** `WritePartsTest.aPartIsNotLostToAChangeThatReadItsRowBeforeTheWriteWasShared`. 
 
 **Cost.** Such a commit reads the table's staged keys back.

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.EnumType;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.read.Queries;
+import io.isochron.gateway.read.SearchPath;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Prepared;
@@ -16,6 +18,7 @@ import io.isochron.pgwire.Result;
 import io.isochron.pgwire.ResultColumn;
 import io.isochron.pgwire.RowSource;
 import io.isochron.sql.Tables;
+import io.isochron.sql.lex.UserTypes;
 import io.isochron.sql.statement.Footprint;
 import io.isochron.sql.statement.Source;
 import io.isochron.sql.statement.Statement;
@@ -59,7 +62,13 @@ final class NamedStatements {
           "a connection may have at most " + MOST + " prepared statements; deallocate some first");
     }
     ZoneId zone = session.settings().zone();
-    CompiledPlan plan = plan(prepare.statement(), prepare.types(), zone, tables);
+    UserTypes defined = path -> session.searchPath().types(session.fresh()).find(path);
+    CompiledPlan plan =
+        plan(
+            prepare.statement(),
+            prepare.types().stream().map(defined::resolve).toList(),
+            zone,
+            tables);
     Hold memory = session.memory().hold("a prepared statement");
     memory.set(Footprint.of(prepare.statement().source().text()));
     byName.put(
@@ -84,6 +93,14 @@ final class NamedStatements {
         : named.types;
   }
 
+  private String onAnyPath(DataType type) {
+    EnumType defined = type.scalar().enumeration();
+    return defined == null
+        ? type.unlimited().toString()
+        : SearchPath.qualified(session.definitions().known().state(), defined.name()).quoted()
+            + (type.isArray() ? "[]" : "");
+  }
+
   /** Evaluates the arguments. Blocks. */
   Parameters arguments(Statement.Execute execute) {
     List<DataType> types = presentTypes(get(execute.name()));
@@ -97,7 +114,7 @@ final class NamedStatements {
     String sql =
         IntStream.range(0, types.size())
             .mapToObj(
-                i -> "(" + execute.arguments().get(i).text() + ")::" + types.get(i).unlimited())
+                i -> "(" + execute.arguments().get(i).text() + ")::" + onAnyPath(types.get(i)))
             .collect(Collectors.joining(", ", "SELECT ", ""));
     Snapshot snapshot = new Snapshot(session, Parameters.NONE).forQuery();
     CompiledPlan plan =

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
 import io.isochron.gateway.change.Undo;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement of the extended protocol. It is planned again whenever its tables have changed. */
 final class PreparedSql implements Prepared {
+  private static final Set<SqlState> OF_ALTERED_TABLES =
+      Set.of(SqlState.NOT_SUPPORTED, SqlState.UNDEFINED_COLUMN);
+
   private final SessionState session;
   private final PlanCache plans;
   private final Dispatch dispatch;
@@ -54,6 +58,11 @@ final class PreparedSql implements Prepared {
 
   private @Nullable CompiledPlan plan;
   private @Nullable Hold memory;
+
+  /** The latest delta as it was prepared, if known, and the session's steps until then. */
+  private @Nullable Long describedAt;
+
+  private long stepsBefore;
 
   private PreparedSql(
       SessionState session,
@@ -130,13 +139,17 @@ final class PreparedSql implements Prepared {
       dispatch.requireUsable(statement);
     }
     Statement.Plannable plannable = plannable(statement);
-    Function<@Nullable CompiledPlan, Prepared> prepared =
-        plan -> new PreparedSql(session, plans, dispatch, statement, declared, plan);
     if (plannable == null) {
-      return completedFuture(prepared.apply(null));
+      return completedFuture(new PreparedSql(session, plans, dispatch, statement, declared, null));
     }
-
     Snapshot snapshot = snapshotFor(plannable, session, null);
+    Function<CompiledPlan, Prepared> prepared =
+        plan -> {
+          PreparedSql it = new PreparedSql(session, plans, dispatch, statement, declared, plan);
+          it.describedAt = snapshot.latestSeen();
+          it.stepsBefore = session.steps();
+          return it;
+        };
     ZoneId zone = session.settings().zone();
     Supplier<Prepared> planning =
         () ->
@@ -278,6 +291,7 @@ final class PreparedSql implements Prepared {
       return completedFuture(new Result.Empty());
     }
     session.activity().begins(text);
+    session.countStep();
     Statement toRun = statement;
     Parameters parameters = new Parameters(parameterTypes, values);
     // Nobody is told of the columns of the query within a DECLARE, a COPY or an EXPLAIN.
@@ -306,6 +320,38 @@ final class PreparedSql implements Prepared {
     if (last.holdsFor(tables)) {
       return last;
     }
+    try {
+      return replan(plannable, tables, anyColumns);
+    } catch (IsochronException e) {
+      if (!anyColumns
+          && OF_ALTERED_TABLES.contains(e.state())
+          && goesBackToDescription(tables)
+          && last.holdsFor(tables)) {
+        return last;
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Under snapshot isolation PostgreSQL fixes a transaction's snapshot as its first query is
+   * prepared. So does this, after the fact, if nothing has run since.
+   */
+  private boolean goesBackToDescription(Tables tables) {
+    if (describedAt == null
+        || session.steps() != stepsBefore + 1
+        || session.fixedDelta() != null
+        || session.settings().isReadCommitted()
+        || !(statement instanceof Statement.Query && tables instanceof Snapshot snapshot)) {
+      return false;
+    }
+    session.transaction().readAt(describedAt);
+    snapshot.followTransaction();
+    return true;
+  }
+
+  private CompiledPlan replan(Statement.Plannable plannable, Tables tables, boolean anyColumns) {
+    CompiledPlan last = requireNonNull(plan);
     CompiledPlan next =
         plans.plan(
             plannable,

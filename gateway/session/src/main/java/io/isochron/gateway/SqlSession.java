@@ -53,6 +53,7 @@ public final class SqlSession implements Session {
 
   @Override
   public CompletableFuture<List<Step>> script(String sql) {
+    session.countStep();
     session.activity().begins(sql);
     session.startStatement();
     Template template = Template.of(sql);

@@ -88,6 +88,46 @@ class ConstraintEdgesTest extends GatewayTest {
   }
 
   @Test
+  void aParentStaysPaddedWhileAChildNeedsThat() throws SQLException {
+    one.run(
+        "CREATE TABLE #p (k CHAR(5) PRIMARY KEY) WITH (shards = 1); CREATE TABLE #c (k TEXT REFERENCES #p) WITH (shards = 1)");
+    one.run("INSERT INTO #p VALUES ('OSL'); INSERT INTO #c VALUES ('OSL  ')");
+    one.refuses(SqlState.FOREIGN_KEY_VIOLATION, "ALTER TABLE #p ALTER k TYPE TEXT");
+    one.run("UPDATE #c SET k = 'OSL'");
+    one.run("ALTER TABLE #p ALTER k TYPE TEXT");
+  }
+
+  @Test
+  void aWiderTypeBringsNoDuplicateUnderAPartialIndex() throws SQLException {
+    one.run("ALTER TABLE # ADD w REAL DEFAULT 0.1, ADD v INT DEFAULT 1");
+    one.run("CREATE UNIQUE INDEX ON # (v) WHERE w::text <> '0.1'");
+    one.refuses(SqlState.UNIQUE_VIOLATION, "ALTER TABLE # ALTER w TYPE FLOAT8");
+  }
+
+  @Test
+  void aMergeMayInsertAKeyThatItDeletes() throws SQLException {
+    one.run(
+        "CREATE TABLE #c (id BIGINT REFERENCES # ON DELETE CASCADE) WITH (shards = 1); INSERT INTO #c VALUES (1), (2)");
+    String merge =
+        "MERGE INTO # USING (VALUES (1, 0), (9, %d)) s (a, b) ON id = a WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (b, 'new')";
+    one.refuses(SqlState.UNIQUE_VIOLATION, merge.formatted(2));
+    assertThat(one.run(merge.formatted(1))).isEqualTo("2");
+    assertThat(one.rows()).isEqualTo("1,new,7;2,b,20");
+    assertThat(one.run("TABLE #c")).isEqualTo("2");
+  }
+
+  @Test
+  void aKeyThatAViewGroupsByGoesOnlyWithThatView() throws SQLException {
+    one.run("CREATE SCHEMA #_s; CREATE VIEW #_s.v AS SELECT name FROM # GROUP BY id");
+    one.run("CREATE VIEW #_w AS SELECT max(n) FROM # GROUP BY id");
+    one.refuses(SqlState.DEPENDED_ON, "ALTER TABLE # DROP CONSTRAINT #_pkey");
+    one.refuses(SqlState.DEPENDED_ON, "TABLE #; ALTER TABLE # DROP CONSTRAINT #_pkey");
+    one.run("ALTER TABLE # DROP CONSTRAINT #_pkey CASCADE");
+    one.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_s.v");
+    assertThat(one.run("SELECT count(*) FROM #_w")).isEqualTo("2");
+  }
+
+  @Test
   void aSerialColumnIsAddedToRowsThatAnUnvalidatedCheckTolerates() throws SQLException {
     one.run("ALTER TABLE # ADD CHECK (n > 10) NOT VALID");
     one.refuses(SqlState.CHECK_VIOLATION, "ALTER TABLE # ADD number SERIAL CHECK (number < 2)");

@@ -45,6 +45,9 @@ class DrawAgreementTest extends GatewayTest {
       SELECT array_agg(a ORDER BY @) FROM ~ x
       SELECT count(*) FROM ~ x GROUP BY @
       SELECT @ FROM ~ x GROUP BY b
+      SELECT @, count(*) FROM ~ x GROUP BY 1
+      SELECT DISTINCT ON (1) @, a FROM ~ x
+      SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY @) FROM ~ x GROUP BY b
       SELECT b FROM ~ x GROUP BY b HAVING @ > 0
       SELECT count(@) FROM ~ x GROUP BY ROLLUP (b)
       SELECT sum(v) FROM (SELECT a, b, @ AS v FROM ~ x) y GROUP BY CUBE (a, b)

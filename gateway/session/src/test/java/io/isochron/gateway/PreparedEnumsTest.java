@@ -12,6 +12,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new label can be used at once, also by statements that were prepared before it. */
 class PreparedEnumsTest extends GatewayTest {
+  @Test
+  void aDeclaredEnumKeepsItsMeaningOnAnotherSearchPath() throws SQLException {
+    one.run("CREATE TYPE #_m AS ENUM ('a'); CREATE SCHEMA #_s; CREATE TYPE #_s.#_m AS ENUM ('b')");
+    one.run("PREPARE p (#_m, #_m[]) AS SELECT $1, $2");
+    one.run("SET search_path = #_s; PREPARE q (#_m) AS SELECT $1");
+    assertThat(one.run("EXECUTE p ('a', '{a}')")).isEqualTo("a,{a}");
+    assertThat(one.run("EXECUTE q ('b')")).isEqualTo("b");
+  }
+
   @BeforeEach
   void createType() throws SQLException {
     one.run("CREATE TYPE #_e AS ENUM ('a', 'z')");

@@ -11,6 +11,13 @@ import org.junit.jupiter.api.Test;
 
 class ReadsTest extends GatewayTest {
   @Test
+  void aMissingFormOfAFunctionIsCalledUnsupported() {
+    one.refuses(SqlState.NOT_SUPPORTED, "SELECT date_trunc('hour', INTERVAL '90 minutes')");
+    one.refuses(SqlState.NOT_SUPPORTED, "SELECT array_to_string(ARRAY[1, NULL], ',', '*')");
+    one.refuses(SqlState.NOT_SUPPORTED, "SELECT string_to_array('1,*', ',', '*')");
+  }
+
+  @Test
   void aPointReadSeesEveryAcknowledgedDeltaFromAnotherGateway() throws SQLException {
     try (PreparedStatement read =
             two.connection()

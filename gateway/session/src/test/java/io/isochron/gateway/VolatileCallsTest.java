@@ -4,8 +4,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VolatileCallsTest extends GatewayTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      SELECT @ / 3 k, count(*) FROM ~ GROUP BY k ORDER BY k | 0,2;1,3;2,1
+      SELECT (@ + 0 * a) / 3 + 1 FROM ~ GROUP BY (@ + 0 * a) / 3 ORDER BY 1 | 1;2;3
+      SELECT @ / 3, count(*) FROM ~ GROUP BY ROLLUP (1) ORDER BY 1 | 0,2;1,3;2,1;null,6
+      SELECT CASE @ WHEN 1 THEN 7 WHEN 2 THEN 7 END, count(*) FROM ~ GROUP BY 1 ORDER BY 1 | 7,2;null,4
+      SELECT rank() OVER w, count(*) OVER w FROM ~ WINDOW w AS (ORDER BY @ % 7) ORDER BY 1 LIMIT 1 | 1,1
+      SELECT DISTINCT ON (@ / 3) @ / 3 FROM ~ ORDER BY 1 | 0;1;2
+      SELECT DISTINCT ON (@ / 3) a FROM ~ ORDER BY @ / 3, a | 1;3;6
+      SELECT @ % 2, count(*) OVER (PARTITION BY @ % 2), @ > 6 FROM ~ ORDER BY 1 LIMIT 1 | 0,3,t
+      SELECT @, rank() OVER (ORDER BY @ DESC) FROM ~ ORDER BY 2 LIMIT 1 | 6,1
+      SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY -@) FROM ~ | -3.5
+      SELECT percentile_disc(1) WITHIN GROUP (ORDER BY @) FILTER (WHERE a > 4) FROM ~ | 2
+      SELECT array_agg(@ % 4 ORDER BY @ % 4) FROM ~ | {0,1,1,2,2,3}
+      """)
+  void aValueThatIsGroupedOrSortedByIsDrawnOnce(String query, String rows) throws SQLException {
+    one.run("CREATE SEQUENCE #s");
+    assertThat(one.run(query.replace("@", "nextval('#s')").replace("~", "generate_series(1, 6) a")))
+        .isEqualTo(rows);
+  }
+
   @Test
   void aCorrelatedWithQueryRunsOnceForEachOuterRowThoughADeeperSubqueryReadsIt()
       throws SQLException {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.core.error.SqlState;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write in numbered parts outlives the connections and the gateways that work on it. */
 class WritePartsTest extends GatewayTest {
@@ -65,7 +67,6 @@ class WritePartsTest extends GatewayTest {
   void aPartIsNotLostToAChangeThatReadItsRowBeforeTheWriteWasShared() throws SQLException {
     for (String own :
         List.of(
-            "UPSERT INTO # (id, n) VALUES (1, 11)",
             "UPDATE # SET n = n + 1",
             "INSERT INTO # VALUES (3, 'own', 3)",
             "INSERT INTO # VALUES (3, 'own', 3) ON CONFLICT DO NOTHING")) {
@@ -82,12 +83,74 @@ class WritePartsTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail("Rows are made whole at once before write_id(), so the COMMIT gets 0A000")
   void aChangeOfSomeColumnsFromBeforeTheWriteWasSharedKeepsThoseOfAPart() throws SQLException {
     part(one.run("BEGIN; UPSERT INTO # (id, n) VALUES (1, 11); SELECT write_id()"), 0)
         .run("UPSERT INTO # (id, name) VALUES (1, 'part')");
     one.run("COMMIT");
     assertThat(one.rows()).isEqualTo("1,part,11;2,b,20");
+  }
+
+  /** The same statements, with the part's first and in one connection, give the expected rows. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "CHECK (c < 1000)", "DEFAULT length(current_user)"})
+  void partsAreMergedWithAnyEarlierChangesOfSomeColumns(String rule) throws Exception {
+    long seed = Long.getLong("seed", 1);
+    Random random = new Random(seed);
+    one.run(
+        "CREATE TABLE #x (id INT PRIMARY KEY, a INT, b INT DEFAULT 5, c INT %s) WITH (shards = 2)"
+            .formatted(rule));
+    one.run(
+        "INSERT INTO #x SELECT i, i, i, i FROM generate_series(0, 5) i; SET own_changes = visible");
+    for (int round = 0; round < 4; round++) {
+      List<Copied> changes = Stream.generate(() -> Copied.draw(random)).limit(6).toList();
+      one.run("BEGIN");
+      Copied.send(one, changes);
+      String expected = one.run("TABLE #x ORDER BY id");
+      one.run("ROLLBACK; BEGIN");
+      Copied.send(one, changes.subList(2, 4));
+      one.run("SAVEPOINT s; UPSERT INTO #x (id, a) VALUES (1, -1); ROLLBACK TO s; RELEASE s");
+      Copied.send(one, changes.subList(4, 5));
+      String write = one.run("SELECT write_id()");
+      Copied.send(one, changes.subList(5, 6));
+      Copied.send(part(write, 1), changes.subList(1, 2));
+      Copied.send(part(write, 0), changes.subList(0, 1));
+      two.run("BEGIN; SELECT resume_write(" + write + "); COMMIT");
+      assertThat(one.run("ROLLBACK; TABLE #x ORDER BY id"))
+          .as("seed %d: %s", seed, changes)
+          .isEqualTo(expected);
+    }
+  }
+
+  private record Copied(String columns, String rows) {
+    static Copied draw(Random random) {
+      List<String> columns =
+          Stream.of("a", "b", "c", "sys_op").filter(_ -> random.nextBoolean()).toList();
+      StringBuilder rows = new StringBuilder();
+      for (int row = 0; row < 8; row++) {
+        rows.append(random.nextInt(12));
+        columns.forEach(
+            it ->
+                rows.append(',')
+                    .append(it.equals("sys_op") ? random.nextInt(3) / 2 : random.nextInt(1000)));
+        rows.append('\n');
+      }
+      return new Copied(
+          columns.stream().reduce("id", (some, next) -> some + "," + next), rows.toString());
+    }
+
+    static void send(Sql sql, List<Copied> changes) throws SQLException, IOException {
+      for (Copied each : changes) {
+        new Sql(sql.connection(), sql.table() + "x").copy(each.columns, each.rows);
+      }
+    }
+  }
+
+  @Test
+  void aPartKeepsItsValueInAColumnThatWasAddedAfterAChangeOfOthers() throws SQLException {
+    one.run("BEGIN; UPSERT INTO # (id, n) SELECT i, 0 FROM generate_series(1, 9000) i");
+    part(one.run("ALTER TABLE # ADD x INT; SELECT write_id()"), 0)
+        .run("UPSERT INTO # (id, x) VALUES (1, 1), (9000, 2)");
+    assertThat(one.run("COMMIT; SELECT sum(n), sum(x) FROM #")).isEqualTo("0,3");
   }
 
   @Test

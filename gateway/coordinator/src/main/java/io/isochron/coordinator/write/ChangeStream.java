@@ -2,6 +2,7 @@ package io.isochron.coordinator.write;
 
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.WriteBasis.Filled;
 import io.isochron.core.batch.Batch;
 import java.util.function.Function;
 
@@ -32,6 +33,20 @@ public interface ChangeStream {
    * end is theirs too.
    */
   PatchStream patch(Patch patch);
+
+  /**
+   * Adds upserts that have been made whole, and that follow no delete of their key in their
+   * statement. Returns whether they can yet be merged with a part's changes.
+   */
+  default boolean addFilled(Table table, Batch upserts, Filled how) {
+    add(table, upserts);
+    return false;
+  }
+
+  /** Says the same of the changes that go to its {@link #patch}. */
+  default boolean notePatch(Filled how) {
+    return false;
+  }
 
   /**
    * The statement's keys come from a default, and other connections' streams may bring them too.

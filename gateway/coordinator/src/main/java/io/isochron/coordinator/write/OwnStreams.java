@@ -4,6 +4,7 @@ import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Manifest.StreamRange;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
+import io.isochron.catalog.state.WriteBasis.Filled;
 import io.isochron.core.error.SqlState;
 import io.isochron.engine.CopyId;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a write's own connection stages while nobody has joined it. A new stream begins at each
@@ -27,6 +29,9 @@ final class OwnStreams {
   /** Every node keeps a shard's ranges with its change, and the commit carries them all. */
   private static final int MOST_DISCARDED_RANGES = 1000;
 
+  /** Each may cost a chunk for every shard, though the write is never shared. */
+  private static final int MOST_FILLED = 1000;
+
   private final Writes writes;
   private final long write;
   private final Duration maxWait;
@@ -38,6 +43,7 @@ final class OwnStreams {
   /** For each shard, the streams that were rolled back after they had sent chunks to it. */
   private final Map<CopyId, List<StreamRange>> discarded = new TreeMap<>();
 
+  private final NavigableMap<Long, Filled> filled = new TreeMap<>();
   private long stream = FIRST;
 
   OwnStreams(Writes writes, long write, Duration maxWait) {
@@ -54,7 +60,28 @@ final class OwnStreams {
 
   /** The stream that changes now belong to. */
   long current() {
+    return filled.containsKey(stream) ? next() : stream;
+  }
+
+  /** The same for changes that have been made whole; null if there is no room to note that. */
+  @Nullable Long currentFor(Filled how) {
+    if (!how.equals(filled.get(stream))) {
+      if (filled.size() == MOST_FILLED) {
+        return null;
+      }
+      filled.put(next(), how);
+      stager.keepApart(stream);
+    }
     return stream;
+  }
+
+  /** Notes it of the latest {@link #patch}, and returns whether there was room. */
+  boolean notePatch(Filled how) {
+    return filled.size() < MOST_FILLED && filled.put(patches.lastKey(), how) == null;
+  }
+
+  Map<Long, Filled> filled() {
+    return new TreeMap<>(filled);
   }
 
   void add(StreamBatch batch) {
@@ -101,6 +128,7 @@ final class OwnStreams {
     later.values().forEach(it -> touched.addAll(it.discard()));
     later.clear();
     patches.tailMap(first).clear();
+    filled.tailMap(first).clear();
     for (CopyId shard : touched) {
       List<StreamRange> ranges = discarded.computeIfAbsent(shard, _ -> new ArrayList<>());
       ranges.removeIf(range -> range.first() >= first);

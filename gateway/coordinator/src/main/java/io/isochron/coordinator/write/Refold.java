@@ -3,6 +3,7 @@ package io.isochron.coordinator.write;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.WriteBasis.Filled;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Futures;
@@ -65,13 +66,17 @@ final class Refold {
       Scheduler scheduler,
       StagedChanges staged,
       boolean wasReadAlone,
+      Map<Long, Filled> filled,
       Function<byte[], IsochronException> duplicate) {
     try {
       Futures.inParallel(
           scheduler,
           IntStream.range(0, table.shardCount()).boxed().toList(),
           SHARDS_AT_ONCE,
-          shard -> staged.refold(shard, wasReadAlone, duplicate, this::add));
+          shard -> {
+            staged.refold(shard, wasReadAlone, duplicate, this::add);
+            staged.mergeWithParts(shard, filled, this::add);
+          });
       if (stream != null) {
         stream.finish();
       }

@@ -7,6 +7,7 @@ import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.WriteBasis.Filled;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ByShard;
@@ -162,12 +163,49 @@ final class StagedChanges implements StagedRows {
       boolean wasReadAlone,
       Function<byte[], IsochronException> duplicate,
       Consumer<Batch> sink) {
-    pages(
-            shard,
-            KeyRange.ALL,
-            null,
-            new int[0],
-            (order, fold) -> repeatedKeys(order, fold, wasReadAlone, duplicate))
+    finalRows(shard, (order, fold) -> repeatedKeys(order, fold, wasReadAlone, duplicate), sink);
+  }
+
+  /**
+   * Gives the final rows of a shard's keys that were made whole without a part's change to them.
+   */
+  void mergeWithParts(int shard, Map<Long, Filled> filled, Consumer<Batch> sink) {
+    Map<Long, Patch> patches = new TreeMap<>(streams.patches);
+    filled.forEach(
+        (stream, how) -> {
+          if (how.table() == table.id()) {
+            patches.put(stream, how.asPatchOf(table.schema()));
+          }
+        });
+    if (!patches.equals(streams.patches)) {
+      Streams asPatches =
+          new Streams(
+              streams.staged, patches, streams.before, streams.running, streams.formerDefaults);
+      new StagedChanges(writes, write, asPatches, table, rules, maxWait)
+          .finalRows(shard, (order, fold) -> keysOfBoth(order, fold, filled.keySet()), sink);
+    }
+  }
+
+  /** The keys in which one of some streams follows a part, unless a statement has deleted them. */
+  private static Set<byte[]> keysOfBoth(List<Long> order, ChangeFold fold, Set<Long> filled) {
+    Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    List<byte[]> deleted = new ArrayList<>();
+    for (ChangeFold.Repeat repeat : fold.repeats()) {
+      boolean followsPart = PartStreams.isPart(order.get(repeat.earlier()));
+      if (followsPart && filled.contains(order.get(repeat.later()))) {
+        keys.add(repeat.key());
+      } else if (!followsPart && repeat.followsDelete()) {
+        deleted.add(repeat.key());
+      }
+    }
+    deleted.forEach(keys::remove);
+    return keys;
+  }
+
+  /** The choice gives keys in ascending order. */
+  private void finalRows(
+      int shard, BiFunction<List<Long>, ChangeFold, Set<byte[]>> choice, Consumer<Batch> sink) {
+    pages(shard, KeyRange.ALL, null, new int[0], choice.andThen(StagedChanges::asBatch))
         .forEach(
             repeated -> {
               List<byte[]> keys =
@@ -182,7 +220,7 @@ final class StagedChanges implements StagedRows {
             });
   }
 
-  private Batch repeatedKeys(
+  private Set<byte[]> repeatedKeys(
       List<Long> order,
       ChangeFold fold,
       boolean wasReadAlone,
@@ -204,6 +242,10 @@ final class StagedChanges implements StagedRows {
         keys.add(repeat.key());
       }
     }
+    return keys;
+  }
+
+  private static Batch asBatch(Set<byte[]> keys) {
     BytesVector ascending = new BytesVector(keys.size());
     keys.forEach(ascending::append);
     return new Batch(keys.size(), new int[] {ColumnIds.KEY}, new Vector[] {ascending});

@@ -1,6 +1,7 @@
 package io.isochron.coordinator.write;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Manifest;
@@ -30,7 +31,7 @@ import java.util.function.Function;
 /**
  * Turns changes into chunks. When enough rows have gathered, it sorts, packs and ships them in the
  * background. The changes may be of several streams, in rising order, and share a chunk unless a
- * savepoint lies between them. One thread at a time.
+ * savepoint or a cut lies between them. One thread at a time.
  */
 final class Stager {
   /** How many flushes may be on their way while the next one gathers. */
@@ -65,6 +66,9 @@ final class Stager {
 
   /** The first stream after each savepoint. */
   private final NavigableSet<Long> savepoints = new TreeSet<>();
+
+  /** The streams that share no chunk with earlier ones, whatever becomes of the savepoints. */
+  private final NavigableSet<Long> cuts = new TreeSet<>();
 
   /** The changes since the last flush, in the order of their arrival. */
   private final List<StreamBatch> gathered = new ArrayList<>();
@@ -156,6 +160,12 @@ final class Stager {
     savepoints.add(stream);
   }
 
+  /** Gives a stream chunks of its own. */
+  void keepApart(long stream) {
+    cuts.add(stream);
+    cuts.add(stream + 1);
+  }
+
   void removeSavepointsFrom(long stream) {
     savepoints.tailSet(stream, true).clear();
   }
@@ -232,12 +242,16 @@ final class Stager {
     Arrays.fill(shardBytes, 0);
   }
 
-  /** Cuts the gathered changes at each savepoint, and then by table. */
+  /** Splits the gathered changes at each savepoint and cut, and then by table. */
   private List<Group> groups() {
     List<Group> groups = new ArrayList<>();
     for (int from = 0, to = 0; from < gathered.size(); from = to) {
-      Long next = savepoints.higher(gathered.get(from).stream());
-      while (to < gathered.size() && (next == null || gathered.get(to).stream() < next)) {
+      long first = gathered.get(from).stream();
+      long next =
+          Math.min(
+              requireNonNullElse(savepoints.higher(first), Long.MAX_VALUE),
+              requireNonNullElse(cuts.higher(first), Long.MAX_VALUE));
+      while (to < gathered.size() && (next == Long.MAX_VALUE || gathered.get(to).stream() < next)) {
         to++;
       }
       StagedChunk.Place place = new StagedChunk.Place(gathered.get(to - 1).stream(), sequence++);

@@ -15,6 +15,8 @@ import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.WriteBasis;
+import io.isochron.catalog.state.WriteBasis.Filled;
+import io.isochron.core.batch.Batch;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -247,6 +249,11 @@ public final class Write {
         new Command.OpenStream(id, user, changed, readDelta, null, Format.written() >= 4), maxWait);
   }
 
+  /** What {@link WriteBasis#filled} is to say. */
+  public Map<Long, Filled> filled() {
+    return own.filled();
+  }
+
   /** Null until it is about to be shared. */
   public @Nullable WriteBasis basis() {
     return basis;
@@ -303,6 +310,25 @@ public final class Write {
       @Override
       public PatchStream patch(Patch patch) {
         return staging().patch(patch);
+      }
+
+      @Override
+      public boolean addFilled(Table table, Batch upserts, Filled how) {
+        Long stream = own.currentFor(how);
+        if (stream == null) {
+          return super.addFilled(table, upserts, how);
+        }
+        ShardedBatch.inPieces(
+            upserts,
+            piece ->
+                stage(
+                    new StreamBatch(stream, table.id(), ShardedBatch.of(piece, table.sharding()))));
+        return true;
+      }
+
+      @Override
+      public boolean notePatch(Filled how) {
+        return own.notePatch(how);
       }
     };
   }
@@ -437,7 +463,10 @@ public final class Write {
   }
 
   void add(int table, ShardedBatch changes) {
-    StreamBatch batch = new StreamBatch(own.current(), table, changes);
+    stage(new StreamBatch(own.current(), table, changes));
+  }
+
+  private void stage(StreamBatch batch) {
     if (!inline.offer(batch)) {
       staging().add(batch);
     }
@@ -467,20 +496,22 @@ public final class Write {
     Map<Long, Patch> patches = shared ? freeze().patches() : own.patches();
     refolded = frozen;
     // A part counts as earlier than the statements that could not yet see it.
-    List<Integer> readAlone =
-        basis == null || frozen == null || frozen.open.parts().isEmpty()
-            ? List.of()
-            : basis.readTables();
-    if (patches.isEmpty() && readAlone.isEmpty()) {
+    WriteBasis alone = frozen == null || frozen.open.parts().isEmpty() ? null : basis;
+    List<Integer> readAlone = alone == null ? List.of() : alone.readTables();
+    Map<Long, Filled> filled = alone == null ? Map.of() : alone.filled();
+    List<Integer> changedAlone =
+        Stream.concat(readAlone.stream(), filled.values().stream().map(Filled::table)).toList();
+    if (patches.isEmpty() && changedAlone.isEmpty()) {
       return;
     }
     CatalogState seen = Branches.seenBy(writes.peers().catalog().state(), id);
-    for (Table table : Refold.tables(seen, patches, readAlone, own.formerDefaults())) {
+    for (Table table : Refold.tables(seen, patches, changedAlone, own.formerDefaults())) {
       new Refold(table, rules.apply(table), () -> streamAfterAll(table.id()))
           .run(
               writes.peers().scheduler(),
               readBack(table, rules),
               readAlone.contains(table.id()),
+              filled,
               key -> duplicate.apply(table, key));
     }
   }

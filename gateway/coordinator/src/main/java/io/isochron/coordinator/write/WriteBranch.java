@@ -7,11 +7,13 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.WriteBasis.Filled;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The definitions of an open write, as its own connection changes them. The catalog keeps them, in
@@ -52,7 +54,12 @@ public final class WriteBranch {
     long entry = send(new Command.Define(write, ++step, parts, absent));
     OpenWrite open = Write.requireOpen(writes.peers().catalog().state(), write);
     Map<Long, Patch> patches = open.shared() ? open.patches() : own.patches();
-    for (int table : patches.values().stream().map(Patch::table).distinct().toList()) {
+    for (int table :
+        Stream.concat(
+                patches.values().stream().map(Patch::table),
+                own.filled().values().stream().map(Filled::table))
+            .distinct()
+            .toList()) {
       Table before = Branches.forStaging(earlier, write).tables().get(table);
       Table after = writes.stateOf(write).tables().get(table);
       if (before != null && after != null) {

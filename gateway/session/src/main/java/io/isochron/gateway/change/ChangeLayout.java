@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.WriteBasis.Filled;
 import io.isochron.coordinator.write.WholeRows;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
@@ -60,6 +61,7 @@ public final class ChangeLayout implements WholeRows {
   private static final int DEFAULTS_BYTES = Batch.BYTES / 2;
 
   private final String table;
+  private final int tableId;
   private final Schema schema;
   private final List<Column> named;
   private final List<Column> keyColumns;
@@ -80,6 +82,7 @@ public final class ChangeLayout implements WholeRows {
     this.session = session;
     schema = table.schema();
     this.table = table.name();
+    tableId = table.id();
     this.named = named;
     keyColumns = schema.keyColumns();
     codec = schema.keyCodec();
@@ -126,6 +129,11 @@ public final class ChangeLayout implements WholeRows {
   /** Whether some columns outside the key are not named. */
   boolean isPartial() {
     return !omitted.isEmpty();
+  }
+
+  /** What it says of its changes, once they have been made whole. */
+  Filled asFilled() {
+    return new Filled(tableId, named.stream().map(Column::id).sorted().toList());
   }
 
   /** Whether each row gets a new key, since a volatile default gives a part of it. */

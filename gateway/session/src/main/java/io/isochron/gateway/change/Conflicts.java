@@ -3,7 +3,6 @@ package io.isochron.gateway.change;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
-import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.Constraint;
 import io.isochron.executor.Query;
 import io.isochron.executor.plan.Plan;
@@ -16,7 +15,6 @@ import io.isochron.gateway.read.Run;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.Planned;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -28,11 +26,11 @@ final class Conflicts implements AutoCloseable {
   private final TableWriter writer;
   private final ChangeLayout layout;
   private final LatestRows latest;
-  private final Hold memory;
+
   private final List<UniqueConflicts> uniques = new ArrayList<>();
 
-  /** For each of those, the numbers of the values that the statement has written. */
-  private final List<BitSet> written = new ArrayList<>();
+  /** For each of those, the values that the statement has written. */
+  private final List<KeySet> written = new ArrayList<>();
 
   Conflicts(
       SessionState session,
@@ -45,10 +43,10 @@ final class Conflicts implements AutoCloseable {
     this.writer = writer;
     this.layout = layout;
     latest = new LatestRows(session);
-    memory = session.memory().hold("the keys of a statement");
+
     for (Constraint.Unique unique : change.arbiters().uniques()) {
-      uniques.add(new UniqueConflicts(session, latest, writer.table().id(), unique, memory));
-      written.add(new BitSet());
+      uniques.add(new UniqueConflicts(session, latest, writer.table().id(), unique));
+      written.add(new KeySet(session, uniques.getLast().types()));
     }
   }
 
@@ -75,7 +73,10 @@ final class Conflicts implements AutoCloseable {
   }
 
   private Rows writeNew(Rows proposed) {
-    List<UniqueConflicts.Found> found = uniques.stream().map(it -> it.find(proposed)).toList();
+    List<UniqueConflicts.Found> found =
+        IntStream.range(0, uniques.size())
+            .mapToObj(i -> uniques.get(i).find(proposed, written.get(i)::number))
+            .toList();
     IntPredicate claims = row -> claimValues(found, row);
     Batch all = changes(proposed);
     writer.test(all, ChangeLayout.Locator.NOWHERE);
@@ -97,13 +98,13 @@ final class Conflicts implements AutoCloseable {
     for (int i = 0; i < found.size(); i++) {
       int number = found.get(i).numbers()[row];
       if (number != UniqueConflicts.EXEMPT
-          && (found.get(i).isPresent(row) || written.get(i).get(number))) {
+          && (found.get(i).isPresent(row) || written.get(i).contains(number))) {
         return false;
       }
     }
     for (int i = 0; i < found.size(); i++) {
       if (found.get(i).numbers()[row] != UniqueConflicts.EXEMPT) {
-        written.get(i).set(found.get(i).numbers()[row]);
+        written.get(i).add(found.get(i).numbers()[row]);
       }
     }
     return true;
@@ -111,17 +112,19 @@ final class Conflicts implements AutoCloseable {
 
   private Rows writeMerged(Rows proposed, Plan merge) {
     writer.test(changes(proposed), ChangeLayout.Locator.NOWHERE);
-    UniqueConflicts.Found found = uniques.getFirst().find(proposed);
+    UniqueConflicts.Found found = uniques.getFirst().find(proposed, written.getFirst()::number);
     Run both = run.with(Planned.Arbiters.MET, proposed.beside(found.present()));
     Rows merged = Expressions.gather(merge.types(), Query.prepare(merge).run(both)::drain);
     LongVector wanted = wanted(merged);
     for (int row = 0; row < merged.count(); row++) {
       int number = found.numbers()[row];
       if (number != UniqueConflicts.EXEMPT) {
-        if (written.getFirst().get(number)) {
+        if (written.getFirst().contains(number)) {
           throw TableWriter.affectedTwice();
         }
-        written.getFirst().set(number, !wanted.isNull(row) && wanted.get(row) != 0);
+        if (!wanted.isNull(row) && wanted.get(row) != 0) {
+          written.getFirst().add(number);
+        }
       }
     }
     Selection kept = new Selection(merged.count());
@@ -149,6 +152,6 @@ final class Conflicts implements AutoCloseable {
   @Override
   public void close() {
     latest.close();
-    memory.close();
+    written.forEach(KeySet::close);
   }
 }

@@ -18,6 +18,7 @@ final class MergeWriter {
   private final ChangeLayout ofKeys;
   private final List<Verb> actions;
   private final Schema schema;
+  private final boolean mayReuseKeys;
 
   MergeWriter(TableWriter writer, ChangeLayout whole, List<Verb> actions) {
     this.writer = writer;
@@ -25,6 +26,7 @@ final class MergeWriter {
     this.actions = actions;
     schema = writer.table().schema();
     ofKeys = writer.layout(schema.keyColumns());
+    mayReuseKeys = !schema.hasHiddenKey() && actions.containsAll(List.of(Verb.DELETE, Verb.INSERT));
     writer.expectLookups();
   }
 
@@ -33,7 +35,11 @@ final class MergeWriter {
     if (deleted.count() > 0) {
       Batch deletes = ofKeys.arrange(oldKeys(deleted), ColumnIds.DELETE);
       claim(deletes.keys());
-      writer.add(deletes);
+      if (mayReuseKeys) {
+        writer.vacate(deletes);
+      } else {
+        writer.add(deletes);
+      }
     }
     Rows updated = chosen(rows, Verb.UPDATE);
     if (updated.count() > 0) {
@@ -46,7 +52,9 @@ final class MergeWriter {
       writer.add(updates);
     }
     Rows inserted = chosen(rows, Verb.INSERT);
-    if (inserted.count() > 0) {
+    if (inserted.count() > 0 && mayReuseKeys) {
+      writer.insertInPlace(whole.arrange(inserted, ColumnIds.UPSERT));
+    } else if (inserted.count() > 0) {
       writer.insert(whole.arrange(inserted, ColumnIds.UPSERT), whole);
     }
   }

@@ -130,14 +130,15 @@ final class PatchWriter {
     stored = new CommittedRows(committed);
     isFirst = !session.transaction().overlay().mayHaveChanged(table.id());
     areFinal = isFirst && !table.schema().defaults().isEmpty();
-    if (areFinal) {
-      session.transaction().dependsOnRowsOf(table.id());
-    }
+
     stream =
         statement.patch(
             new Patch(
                 table.id(),
                 areFinal ? List.of() : IntStream.of(layout.omittedIds()).boxed().toList()));
+    if (!statement.notePatch(layout.asFilled()) && areFinal) {
+      session.transaction().dependsOnRowsOf(table.id());
+    }
     memory = session.memory().hold("changes of only some columns");
   }
 

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
 import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.Constraint;
@@ -22,6 +24,7 @@ import io.isochron.gateway.constraint.Expressions;
 import io.isochron.gateway.constraint.LatestRows;
 import io.isochron.gateway.constraint.Validation;
 import io.isochron.gateway.constraint.Violations;
+import io.isochron.gateway.read.ViewContents;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.VolatileFunction;
 import java.util.List;
@@ -84,6 +87,22 @@ final class Rebuild {
   static void dropKey(HeldTable held, boolean cascade) {
     Table table = held.table();
     run(held, withHiddenKey(table.schema(), table.idsUsed()), Map.of(), cascade);
+    int id = held.table().id();
+    List<String> broken =
+        held.state().views().values().stream()
+            .filter(
+                it ->
+                    it.tables().containsValue(id)
+                        && ViewContents.lacksKey(it, held.session(), held.state()))
+            .map(View::name)
+            .toList();
+    if (!broken.isEmpty() && cascade) {
+      held.submit(new Command.DropViews(broken, true));
+    } else if (!broken.isEmpty()) {
+      throw SqlState.DEPENDED_ON.error(
+          "cannot drop the primary key of table \"%s\" because view \"%s\" groups by it; use CASCADE to drop that too"
+              .formatted(table.name(), broken.getFirst()));
+    }
   }
 
   /**

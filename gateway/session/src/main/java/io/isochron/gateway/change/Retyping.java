@@ -21,6 +21,7 @@ import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.Types;
+import io.isochron.gateway.constraint.Checks;
 import io.isochron.gateway.constraint.Expressions;
 import io.isochron.gateway.constraint.LatestRows;
 import io.isochron.gateway.constraint.Validation;
@@ -238,14 +239,28 @@ final class Retyping {
                     Expressions.columns(table.schema(), check.condition().columns().values())));
       } else if (constraint instanceof Constraint.ForeignKey key) {
         validate(table, key, onlyConditions);
-      } else if (!onlyConditions || constraint instanceof Constraint.Check) {
+      } else if (!onlyConditions
+          || constraint instanceof Constraint.Check
+          || constraint instanceof Constraint.Unique unique && unique.where() != null) {
         Validation.require(session, table.id(), constraint);
       }
     }
     for (Reference reference : Reference.to(table.id(), held.state().tables().values())) {
       if (reference.key().parentColumns().contains(column.id())) {
-        validate(reference.child(), reference.key(), onlyConditions);
+        validateChild(reference, onlyConditions, column);
       }
+    }
+  }
+
+  /** A child's trailing blanks begin to count when its parent is no longer a CHAR. */
+  private void validateChild(Reference reference, boolean inPlace, Column column) {
+    if (inPlace
+        && old.type().kind() == DataType.Kind.CHAR
+        && column.type().kind() != DataType.Kind.CHAR) {
+      Checks.lockChild(session, reference.child().id(), reference.key())
+          .ifPresent(it -> validate(it.child(), it.key(), false));
+    } else {
+      validate(reference.child(), reference.key(), inPlace);
     }
   }
 

@@ -35,6 +35,7 @@ import io.isochron.gateway.settings.Settings;
 import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.statement.TableName;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -128,7 +129,7 @@ final class TableWriter {
     committed = new TableAccess(session, locked.readableAt(table, delta), delta, delta, anyEngine);
     keyMemory = session.memory().hold("the keys of a statement");
     rowMemory = session.memory().hold("the rows that a statement replaces");
-    keys = new KeySet(session.cluster().queryMemoryBytes(), keyMemory);
+    keys = new KeySet(session);
     violations = Violations.of(session, locked.state());
     if (locked.state().checksRowsOf(table)) {
       // A shared write's rows are gathered as it commits.
@@ -241,7 +242,7 @@ final class TableWriter {
       layout.inPieces(
           changes,
           locator,
-          (piece, within) -> send(layout.complete(piece, rowsBefore(piece), within), within));
+          (piece, within) -> sendFilled(piece, rowsBefore(piece), layout, within));
     } else if (rows <= FEW_ROWS && overlay.isComplete(table().id())) {
       layout.inPieces(changes, locator, (piece, within) -> upsertFew(piece, layout, within));
     } else if (patches == null && ChangeLayout.upserts(changes).length == 0) {
@@ -274,7 +275,7 @@ final class TableWriter {
     if (before == null) {
       patch(changes, layout, locator);
     } else {
-      send(layout.complete(changes, before, locator), locator);
+      sendFilled(changes, before, layout, locator);
     }
   }
 
@@ -287,32 +288,48 @@ final class TableWriter {
     patches.add(changes, locator);
   }
 
+  /** The rows that some changes find, as they were before the statement. */
+  private List<StoredRow> rowsBefore(Batch changes) {
+    return ChangeLayout.upserts(changes).length > 0
+        ? lookUp(visible(), changes.keys())
+        : Collections.nCopies(changes.rows(), StoredRow.ABSENT);
+  }
+
   /**
-   * What each upsert replaces. Earlier upserts of this statement omit the same columns and so leave
+   * Makes some changes whole. Earlier upserts of this statement omit the same columns and so leave
    * them as they were; only its deletes need to be remembered.
    */
-  private List<StoredRow> rowsBefore(Batch changes) {
-    dependsOnRows();
-    LongVector ops = changes.longs(ColumnIds.OP);
-    BytesVector changed = changes.keys();
-    boolean anyUpsert = ChangeLayout.upserts(changes).length > 0;
-    List<StoredRow> before =
-        new ArrayList<>(
-            anyUpsert
-                ? lookUp(visible(), changed)
-                : Collections.nCopies(ops.size(), StoredRow.ABSENT));
-    if (!mixesDeletes) {
-      return before;
-    }
-    int[] numbers = keys.number(changed);
-    for (int row = 0; row < ops.size(); row++) {
-      if (ops.get(row) == ColumnIds.DELETE) {
-        keys.add(numbers[row]);
-      } else if (keys.contains(numbers[row])) {
-        before.set(row, StoredRow.ABSENT);
+  private void sendFilled(
+      Batch changes, List<StoredRow> found, ChangeLayout layout, ChangeLayout.Locator locator) {
+    BitSet deleted = sinceDelete(changes);
+    List<StoredRow> before = new ArrayList<>(found);
+    deleted.stream().forEach(row -> before.set(row, StoredRow.ABSENT));
+    Batch whole = layout.complete(changes, before, locator);
+    check(whole, locator);
+    Batch filled = deleted.isEmpty() ? whole : whole.filter(row -> !deleted.get(row));
+    if (filled.rows() > 0) {
+      noteStaged(filled);
+      if (!stream.addFilled(table(), filled, layout.asFilled())) {
+        dependsOnRows();
       }
     }
-    return before;
+    if (!deleted.isEmpty()) {
+      stage(whole.filter(deleted::get));
+    }
+  }
+
+  /** The places of the deletes, and of the upserts whose key this statement has deleted. */
+  private BitSet sinceDelete(Batch changes) {
+    BitSet places = new BitSet();
+    LongVector ops = changes.longs(ColumnIds.OP);
+    int[] numbers = mixesDeletes ? keys.number(changes.keys()) : new int[0];
+    for (int row = 0; row < numbers.length; row++) {
+      if (ops.get(row) == ColumnIds.DELETE) {
+        keys.add(numbers[row]);
+      }
+      places.set(row, keys.contains(numbers[row]));
+    }
+    return places;
   }
 
   /** The rows, and a copy of them, count against the client's memory until the next lookup. */
@@ -437,11 +454,32 @@ final class TableWriter {
       var _ = staged(); // A later batch may be the first to move a row.
     }
     if (moved.size() > 0) {
-      moves = moves == null ? new KeyMoves(keys, this::duplicate) : moves;
+
       BytesVector newKeys = (BytesVector) moved.of(changes.keys());
-      moves.add((BytesVector) moved.of(formerKeys), newKeys, lookUp(visible(), newKeys));
+      moves().take(newKeys, lookUp(visible(), newKeys));
+      moves().leave((BytesVector) moved.of(formerKeys));
     }
     stage(changes);
+  }
+
+  /** Deletes rows that are known to exist, and whose keys {@link #insertInPlace} may take. */
+  void vacate(Batch deletes) {
+    rows += deletes.rows();
+    check(deletes, ChangeLayout.Locator.NOWHERE);
+    moves().leave(deletes.keys());
+  }
+
+  /** Inserts whole rows, under keys that have no other by the end of the statement. */
+  void insertInPlace(Batch changes) {
+    rows += changes.rows();
+    checkNew(changes, ChangeLayout.Locator.NOWHERE);
+    moves().take(changes.keys(), lookUp(visible(), changes.keys()));
+    stage(changes);
+  }
+
+  private KeyMoves moves() {
+    moves = moves == null ? new KeyMoves(session, this::duplicate) : moves;
+    return moves;
   }
 
   /**
@@ -556,6 +594,11 @@ final class TableWriter {
   }
 
   private void letGo() {
+    keys.close();
+    if (moves != null) {
+      moves.close();
+      moves = null;
+    }
     keyMemory.close();
     rowMemory.close();
     if (inserted != null) {
@@ -579,9 +622,13 @@ final class TableWriter {
   }
 
   private void stage(Batch changes) {
+    noteStaged(changes);
+    stream.add(table(), changes);
+  }
+
+  private void noteStaged(Batch changes) {
     session.cancellation().check();
     session.cluster().traffic().rowsReceived().add(changes.rows());
-    stream.add(table(), changes);
     layer.add(changes);
   }
 

@@ -2,7 +2,6 @@ package io.isochron.gateway.constraint;
 
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
-import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.DataType;
@@ -12,6 +11,7 @@ import io.isochron.executor.rows.Selection;
 import io.isochron.gateway.session.SessionState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * For one statement's ON CONFLICT, finds the rows that have the values of proposed ones in a unique
@@ -37,23 +37,25 @@ public final class UniqueConflicts {
   private final LatestRows latest;
   private final Table table;
   private final UniqueValues values;
-  private final KeyTable numbered;
-  private final Hold memory;
 
   /** The statement must not have staged a row yet. */
   public UniqueConflicts(
-      SessionState session, LatestRows latest, int table, Constraint.Unique unique, Hold memory) {
+      SessionState session, LatestRows latest, int table, Constraint.Unique unique) {
 
     this.latest = latest;
     this.table = latest.table(table);
-    this.memory = memory;
+
     values = new UniqueValues(session, this.table.schema(), unique);
-    numbered = new KeyTable(values.types());
     var _ = latest.staged(this.table);
   }
 
+  /** Those of the constraint's columns. */
+  public List<DataType> types() {
+    return values.types();
+  }
+
   /** Takes whole rows. */
-  public Found find(Rows proposed) {
+  public Found find(Rows proposed, Function<Rows, int[]> numbering) {
     List<Column> all = table.schema().columns();
     int[] read = values.read().stream().mapToInt(all::indexOf).toArray();
     Selection counted = values.counted(proposed.pick(read));
@@ -67,7 +69,7 @@ public final class UniqueConflicts {
     KeyTable places = new KeyTable(values.types());
     var _ = places.add(values.all(held.pick(read)));
     int[] found = places.find(offered);
-    int[] given = number(offered);
+    int[] given = numbering.apply(offered);
     int[] numbers = new int[proposed.count()];
     int[] rows = new int[proposed.count()];
     Arrays.fill(numbers, EXEMPT);
@@ -82,13 +84,6 @@ public final class UniqueConflicts {
         numbers,
         thenNulls.select(rows, rows.length),
         all.indexOf(table.schema().keyColumns().getFirst()));
-  }
-
-  private int[] number(Rows offered) {
-    long before = numbered.byteSize();
-    int[] numbers = numbered.add(offered);
-    memory.set(memory.bytes() + numbered.byteSize() - before);
-    return numbers;
   }
 
   private Rows holding(Rows offered) {

@@ -252,6 +252,11 @@ public final class Snapshot implements Tables {
             .isPresent();
   }
 
+  /** The latest delta, if it has had to learn of that. */
+  public @Nullable Long latestSeen() {
+    return catalog == null || lacksLatest ? null : catalog.committed().lastDelta();
+  }
+
   /** A statement reads at its delta. */
   public void noteRead() {
     if (delta != null || proven.includes(Scope.TABLES)) {
@@ -260,7 +265,7 @@ public final class Snapshot implements Tables {
   }
 
   /** For a cursor or a portal, whose transaction may have fixed its delta since it began. */
-  void followTransaction() {
+  public void followTransaction() {
     Long fixed = session.transaction().snapshot();
     if (settings.delta() == null && fixed != null && !fixed.equals(delta)) {
       delta = fixed;

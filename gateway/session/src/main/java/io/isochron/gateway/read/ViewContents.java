@@ -13,6 +13,7 @@ import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,11 +26,28 @@ public final class ViewContents {
   /** What it names itself, up to any error. */
   public static Map<Tables.Reference, Tables.Relation> of(
       View view, SessionState session, CatalogState state) {
-    Snapshot snapshot = new Snapshot(session, Parameters.NONE).knowing(state).ignoringRights();
     Map<Tables.Reference, Tables.Relation> found = new HashMap<>();
+    plan(view, session, state, found)
+        .ifPresent(it -> LOG.debug("a view that no longer works gives {}", it));
+    return found;
+  }
+
+  /** Whether it selects a column that its groups no longer determine. */
+  public static boolean lacksKey(View view, SessionState session, CatalogState state) {
+    return plan(view, session, state, new HashMap<>()).equals(Optional.of(SqlState.GROUPING_ERROR));
+  }
+
+  /** Returns the error, if any. */
+  private static Optional<SqlState> plan(
+      View view,
+      SessionState session,
+      CatalogState state,
+      Map<Tables.Reference, Tables.Relation> found) {
+    Snapshot snapshot = new Snapshot(session, Parameters.NONE).knowing(state).ignoringRights();
     Statement.Query query =
         (Statement.Query)
-            Statements.parse("TABLE public." + Statement.quoted(view.name())).getFirst();
+            Statements.parse("TABLE " + SearchPath.qualified(state, view.name()).quoted())
+                .getFirst();
     try {
       Planner.plan(
           query,
@@ -46,8 +64,8 @@ public final class ViewContents {
       if (e.state() == SqlState.UNAVAILABLE || e.state() == SqlState.CANCELLED) {
         throw e;
       }
-      LOG.debug("a view that no longer works gives {}", e.state());
+      return Optional.of(e.state());
     }
-    return found;
+    return Optional.empty();
   }
 }

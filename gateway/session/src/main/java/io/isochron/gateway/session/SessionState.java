@@ -64,6 +64,7 @@ public final class SessionState {
   private final Repeats repeats = new Repeats(this);
   private final TemporarySchema temporary;
   private volatile boolean tidying;
+  private long steps;
 
   public SessionState(
       Cluster cluster,
@@ -239,6 +240,15 @@ public final class SessionState {
     return watchdog;
   }
 
+  /** Rises whenever a statement is run or a transaction ends, but not as one is only prepared. */
+  public long steps() {
+    return steps;
+  }
+
+  public void countStep() {
+    steps++;
+  }
+
   public Cancellation startStatement() {
     provenIndex = Long.MAX_VALUE;
     if (settings().isInHotStandby()) {
@@ -402,6 +412,7 @@ public final class SessionState {
   public CompletableFuture<Done> endTransaction(boolean commit) {
     Transaction ending = transaction();
     transaction = null;
+    countStep();
     ending.dropSavepoints();
     Runnable end = commit && !ending.hasFailed() ? () -> commit(ending) : () -> rollBack(ending);
     if (ending.hasCursors()) {

@@ -690,7 +690,12 @@ public final class Transaction {
     Write shared = claim(List.of(), true, settings);
     if (shared.basis() == null) {
       shared.setBasis(
-          new WriteBasis(startedAt, settings.zone().getId(), snapshot, List.copyOf(readTables)));
+          new WriteBasis(
+              startedAt,
+              settings.zone().getId(),
+              snapshot,
+              List.copyOf(readTables),
+              shared.filled()));
     }
     return shared.id();
   }

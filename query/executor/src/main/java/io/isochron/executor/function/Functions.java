@@ -59,6 +59,7 @@ public final class Functions {
    * {@code least}. Comparisons, logic, IN, CASE, COALESCE and casts are in {@link Exprs}.
    */
   public static Expr call(String name, List<Expr> arguments) {
+    MissingFunctions.refuseForm(name, arguments);
     Expr composed =
         name.contains("json")
             ? JsonBuilders.call(name, arguments)

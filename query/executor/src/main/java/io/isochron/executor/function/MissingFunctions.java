@@ -1,6 +1,8 @@
 package io.isochron.executor.function;
 
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.plan.Expr;
 import java.util.List;
 import java.util.Set;
 
@@ -30,6 +32,18 @@ final class MissingFunctions {
       List.of("json_", "jsonb_", "regexp_", "regr_", "to_ts", "xml");
 
   private MissingFunctions() {}
+
+  /** Throws for a form that PostgreSQL has, of a function of which Isochron has only others. */
+  static void refuseForm(String name, List<Expr> arguments) {
+    if (arguments.size() == 3
+        && (name.equals("array_to_string") || name.equals("string_to_array"))) {
+      throw SqlState.NOT_SUPPORTED.error(name + " with a text for NULL is not supported");
+    } else if (name.equals("date_trunc")
+        && arguments.size() == 2
+        && arguments.getLast().type().kind() == DataType.Kind.INTERVAL) {
+      throw SqlState.NOT_SUPPORTED.error("date_trunc of an interval is not supported");
+    }
+  }
 
   /** Throws if a name that Isochron does not know is among them. */
   static void refuse(String name) {

@@ -7,6 +7,7 @@ import io.isochron.executor.function.Functions;
 import io.isochron.executor.function.JsonReads;
 import io.isochron.executor.plan.AggregateCall;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.SortKey;
 import io.isochron.executor.plan.Types;
@@ -22,6 +23,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
@@ -131,8 +133,14 @@ final class CallBinder {
       @Nullable SqlNode filter,
       SqlNodeList order) {
     ExprBinder inner = new ExprBinder(binder.queries, binder.scope, "aggregate functions");
-    List<Expr> arguments = inner.bindAll(given);
-    List<SortKey> keys = order.stream().map(it -> SelectBinder.sortKey(it, inner::bind)).toList();
+    List<Expr> written = inner.bindAll(given);
+    List<Expr> arguments = written;
+    List<SortKey> keys =
+        order.stream()
+            .map(
+                it ->
+                    SelectBinder.sortKey(it, key -> VolatileCalls.among(written, inner.bind(key))))
+            .toList();
     if (name.startsWith("percentile_")) {
       if (!Nodes.uses(arguments).isEmpty()
           || arguments.stream().anyMatch(it -> it.type().isArray())) {
@@ -147,7 +155,30 @@ final class CallBinder {
     BitSet used = Nodes.uses(call.values());
     used.or(Nodes.uses(List.of(call.filter())));
     requireOwnColumns(used, "an aggregate");
-    return grouping().add(call);
+    List<Expr> twice =
+        keys.stream()
+            .map(SortKey::value)
+            .filter(arguments::contains)
+            .filter(VolatileFunction::isCalledBy)
+            .distinct()
+            .toList();
+    if (twice.isEmpty()) {
+      return grouping().add(call);
+    }
+    Expr passes =
+        VolatileFunction.isCalledBy(call.filter())
+            ? grouping().draw(call.filter(), Expr.Literal.TRUE)
+            : call.filter();
+    List<Expr> drawn = ExprTrees.map(twice, it -> grouping().draw(it, passes));
+    UnaryOperator<Expr> once = it -> twice.contains(it) ? drawn.get(twice.indexOf(it)) : it;
+    return grouping()
+        .add(
+            Functions.aggregate(
+                name,
+                arguments.stream().map(once).toList(),
+                distinct,
+                passes,
+                keys.stream().map(it -> it.map(once)).toList()));
   }
 
   private void requireOwnColumns(BitSet used, String what) {

@@ -10,6 +10,7 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
+import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.logical.Definition;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Nodes;
@@ -42,6 +43,9 @@ final class Grouping {
 
   private final Map<AggregateCall, Expr.Input> calls = new LinkedHashMap<>();
 
+  /** The volatile values that an aggregate both takes and sorts by. */
+  private final List<Definition<Expr>> drawn = new ArrayList<>();
+
   /** The columns that a primary key in every set determines, and so are keys of every set. */
   private final List<Expr> dependents = new ArrayList<>();
 
@@ -57,7 +61,9 @@ final class Grouping {
     this.from = from;
     inputColumns = Nodes.columns(from.node());
     for (Expr key : this.sets.stream().flatMap(List::stream).toList()) {
-      if (sets.size() > 1 && !Nodes.uses(List.of(key)).intersects(inputColumns)) {
+      if (sets.size() > 1
+          && !VolatileFunction.isCalledBy(key)
+          && !Nodes.uses(List.of(key)).intersects(inputColumns)) {
         throw SqlState.NOT_SUPPORTED.error("a constant among grouping sets is not supported");
       }
       if (key instanceof Expr.Input column && inputColumns.get(column.index())) {
@@ -79,7 +85,8 @@ final class Grouping {
 
   /** The column of the key that an expression spells out, or else the expression. */
   Expr asKey(Expr expr) {
-    if (!computesKeys() || Nodes.uses(List.of(expr)).isEmpty()) {
+    if (!computesKeys()
+        || Nodes.uses(List.of(expr)).isEmpty() && !VolatileFunction.isCalledBy(expr)) {
       return expr;
     }
     Expr whole = spelledOut(expr);
@@ -109,6 +116,17 @@ final class Grouping {
     };
   }
 
+  /** The column that will hold a value, drawn once for each row that passes a filter. */
+  Expr draw(Expr value, Expr filter) {
+    drawn.add(
+        workspace.define(
+            filter.equals(Expr.Literal.TRUE)
+                ? value
+                : new Expr.Case(
+                    List.of(filter), List.of(value), new Expr.Literal(value.type(), null))));
+    return drawn.getLast().column();
+  }
+
   /** The column that will hold an aggregate. */
   Expr add(AggregateCall call) {
     return calls.computeIfAbsent(call, it -> workspace.newColumn(it.type()));
@@ -132,7 +150,8 @@ final class Grouping {
   }
 
   /** Groups the input, after checking that each group has one value for everything above. */
-  Node over(Node input, List<Expr> above) {
+  Node over(Node rows, List<Expr> above) {
+    Node input = Node.extend(rows, drawn);
     BitSet used = Nodes.uses(above);
     used.and(inputColumns);
     keys.values().forEach(key -> used.clear(key.index()));

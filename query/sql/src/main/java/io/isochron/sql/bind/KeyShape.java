@@ -20,7 +20,7 @@ final class KeyShape {
   static Expr of(Expr expr) {
     return switch (ExprTrees.mapOperands(expr, operand -> ofOperand(expr, operand))) {
       case Expr.Call call -> new Expr.Call(call.name(), call.arguments(), call.type().unlimited());
-      case Expr other -> other;
+      case Expr other -> VolatileCalls.withoutNumber(other);
     };
   }
 

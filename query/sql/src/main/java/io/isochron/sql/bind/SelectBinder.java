@@ -115,22 +115,32 @@ final class SelectBinder {
       keys.forEach(key -> above.add(key.value()));
       node = Node.filter(grouping.over(node, above), having);
     }
-    Relation rows =
-        new Relation(
-            expansion.over(firstOfEach(windows.over(node), distinctOn, keys)), names, values);
+    DrawnKeys drawn =
+        new DrawnKeys(
+            queries.workspace, values, Stream.concat(windows.keys().stream(), distinctOn.stream()));
+    List<SortKey> sortedBy = keys.stream().map(it -> it.map(drawn)).toList();
+    node =
+        firstOfEach(
+            windows.over(drawn.over(node), drawn),
+            distinctOn.stream().map(drawn).toList(),
+            sortedBy);
+    return finish(new Relation(expansion.over(node), names, drawn.selected()), sortedBy, order);
+  }
+
+  private Relation finish(Relation rows, List<SortKey> keys, SqlNodeList order) {
     if (select.isDistinct()) {
       return distinct(rows, keys, order);
     }
     // Subqueries may become joins, which keep no order, so they go below the sort. A volatile
     // value is computed in the sorted order, unless it is what is sorted by.
-    rows =
+    Relation computed =
         queries.workspace.materialize(
             rows,
             it ->
                 VolatileFunction.isCalledBy(it)
                     ? keys.stream().anyMatch(key -> key.value().equals(it))
                     : Nodes.hasSubquery(it));
-    return sorted(rows, values, keys);
+    return sorted(computed, rows.values(), keys);
   }
 
   private List<Expr> where() {

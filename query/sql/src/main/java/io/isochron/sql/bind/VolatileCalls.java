@@ -25,7 +25,11 @@ final class VolatileCalls {
   }
 
   private static Expr unnumbered(Expr expr) {
-    Expr whole = ExprTrees.mapOperands(expr, VolatileCalls::unnumbered);
+    return withoutNumber(ExprTrees.mapOperands(expr, VolatileCalls::unnumbered));
+  }
+
+  /** A call without the number that tells it from others which are written alike. */
+  static Expr withoutNumber(Expr whole) {
     return whole instanceof Expr.SessionCall call && VolatileFunction.named(call.name()).isPresent()
         ? new Expr.SessionCall(
             call.name(), call.arguments().subList(0, call.arguments().size() - 1), call.type())

@@ -21,6 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -53,11 +55,17 @@ final class Windows {
   /** The column that will hold a call over a window. */
   Expr add(String name, List<Expr> arguments, Expr filter, SqlNode over, ExprBinder binder) {
     SqlWindow window = resolve(over);
+    List<Expr> earlier = keys();
     Ordering ordering =
         new Ordering(
-            binder.bindAll(window.getPartitionList()),
+            binder.bindAll(window.getPartitionList()).stream()
+                .map(it -> VolatileCalls.among(earlier, it))
+                .toList(),
             window.getOrderList().stream()
-                .map(it -> SelectBinder.sortKey(it, binder::bind))
+                .map(
+                    it ->
+                        SelectBinder.sortKey(
+                            it, key -> VolatileCalls.among(earlier, binder.bind(key))))
                 .toList());
     WindowCall call =
         Functions.window(name, arguments, filter, frame(window, ordering.order(), binder));
@@ -67,13 +75,25 @@ final class Windows {
         .computeIfAbsent(call, it -> queries.workspace.newColumn(it.type()));
   }
 
-  Node over(Node input) {
+  /** The values by which the windows part and sort their rows. */
+  List<Expr> keys() {
+    return calls.keySet().stream()
+        .flatMap(
+            it -> Stream.concat(it.partition().stream(), it.order().stream().map(SortKey::value)))
+        .toList();
+  }
+
+  /** The function gives what stands for each of the {@link #keys} in the input. */
+  Node over(Node input, UnaryOperator<Expr> key) {
     Node node = input;
     for (Map.Entry<Ordering, Map<WindowCall, Expr.Input>> entry : calls.entrySet()) {
       Ordering ordering = entry.getKey();
       node =
           new Node.Window(
-              node, ordering.partition(), ordering.order(), Grouping.definitions(entry.getValue()));
+              node,
+              ordering.partition().stream().map(key).toList(),
+              ordering.order().stream().map(it -> it.map(key)).toList(),
+              Grouping.definitions(entry.getValue()));
     }
     return node;
   }
@@ -81,7 +101,7 @@ final class Windows {
   /** Everything that the windows evaluate over their input. */
   List<Expr> expressions() {
     List<Expr> expressions = new ArrayList<>();
-    Nodes.visitExpressions(over(Node.ONE_ROW), expressions::add);
+    Nodes.visitExpressions(over(Node.ONE_ROW, it -> it), expressions::add);
     return expressions;
   }
 

@@ -183,7 +183,7 @@ public final class Statements {
   private Statement prepare() {
     String name = tokens.name();
     List<DataType> types =
-        tokens.at("(") ? tokens.enclosedList(() -> TypeNames.read(tokens)) : List.of();
+        tokens.at("(") ? tokens.enclosedList(() -> TypeNames.readForColumn(tokens)) : List.of();
     tokens.expect("as");
     Statement.Plannable statement = plannable();
     if (statement == null) {
