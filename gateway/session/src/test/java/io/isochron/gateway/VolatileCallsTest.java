@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VolatileCallsTest extends GatewayTest {
   @ParameterizedTest
@@ -30,6 +31,20 @@ class VolatileCallsTest extends GatewayTest {
     one.run("CREATE SEQUENCE #s");
     assertThat(one.run(query.replace("@", "nextval('#s')").replace("~", "generate_series(1, 6) a")))
         .isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PRIMARY KEY (id)", "PRIMARY KEY (v)", "CHECK (true)"})
+  void aDefaultSeesTheNumberThatItsOwnRowHasDrawn(String key) throws Exception {
+    one.run("CREATE SEQUENCE #s; DROP TABLE #");
+    one.run(
+        "CREATE TABLE # (id INT DEFAULT nextval('#s'), ref TEXT NOT NULL DEFAULT currval('#s'), last INT DEFAULT lastval(), v INT, %s) WITH (shards = 2)"
+            .formatted(key));
+    one.run("INSERT INTO # (v) VALUES (1), (2); UPSERT INTO # (v) VALUES (3), (4)");
+    one.run("INSERT INTO # (v) SELECT generate_series(5, 6) RETURNING id");
+    one.run("INSERT INTO # (v) VALUES (7), (8) ON CONFLICT DO NOTHING");
+    one.copy("v", "9\n10\n");
+    assertThat(one.run("SELECT count(*) FROM # WHERE ref::int = id AND last = id")).isEqualTo("10");
   }
 
   @Test

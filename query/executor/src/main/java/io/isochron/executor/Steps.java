@@ -114,7 +114,14 @@ final class Steps {
   }
 
   static Step project(Step input, List<Expr> columns) {
-    return input.map("Project", columns, evaluators -> evaluators.projection(columns));
+    boolean byRow = RowByRow.isNeededBy(columns);
+    return input.map(
+        "Project",
+        columns,
+        evaluators ->
+            byRow
+                ? RowByRow.of(evaluators.projection(columns), ExprTrees.types(columns))
+                : evaluators.projection(columns));
   }
 
   private static RowCursor values(Plan.Values values, Run run) {

@@ -37,7 +37,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +63,21 @@ public final class ChangeLayout implements WholeRows {
   /** Many shards of a statement may be given their defaults at the same time. */
   private static final int DEFAULTS_BYTES = Batch.BYTES / 2;
 
+  private static final Pattern READS_NUMBER = Pattern.compile("(?i)currval|lastval");
+
   private final String table;
   private final int tableId;
   private final Schema schema;
   private final List<Column> named;
   private final List<Column> keyColumns;
   private final List<Column> omitted;
+
+  /** The columns whose defaults are computed with a generated key, and then count as named. */
+  private final List<Column> drawnWithKey;
+
+  /** Held while defaults are computed that may read each other's numbers; null if none may. */
+  private final @Nullable ReentrantLock drawing;
+
   private final int[] omittedIds;
   private final KeyCodec codec;
   private final int rowsAtOnce;
@@ -87,8 +99,18 @@ public final class ChangeLayout implements WholeRows {
     keyColumns = schema.keyColumns();
     codec = schema.keyCodec();
     Set<Column> given = Set.copyOf(named);
+    List<Column> computed =
+        schema.defaults().isEmpty()
+            ? List.of()
+            : schema.columns().stream()
+                .filter(it -> !given.contains(it) && isComputed(it.id()))
+                .toList();
+    drawing = computed.stream().anyMatch(this::mayReadNumber) ? new ReentrantLock() : null;
+    drawnWithKey = drawing != null && generatesKeys() ? computed : List.of();
     omitted =
-        schema.columns().stream().filter(it -> !given.contains(it) && !schema.isKey(it)).toList();
+        schema.columns().stream()
+            .filter(it -> !given.contains(it) && !drawnWithKey.contains(it) && !schema.isKey(it))
+            .toList();
     omittedIds = omitted.stream().mapToInt(Column::id).sorted().toArray();
     schema.columns().stream()
         .filter(column -> !given.contains(column))
@@ -146,6 +168,28 @@ public final class ChangeLayout implements WholeRows {
                     && VolatileFunction.isCalledBy(defaultExpression(it)));
   }
 
+  private boolean mayReadNumber(Column column) {
+    return READS_NUMBER
+        .matcher(requireNonNull(schema.defaults().get(column.id())).expression().text())
+        .find();
+  }
+
+  /** The defaults of some columns, which each row takes in their order. */
+  private IntFunction<Vector> defaultsTogether(List<Column> columns, int rows) {
+    requireNonNull(drawing).lock();
+    try {
+      Rows values =
+          Expressions.compute(
+              requireNonNull(session),
+              columns.stream().map(this::defaultExpression).toList(),
+              List.of(),
+              new Rows(rows));
+      return id -> values.column(columns.indexOf(schema.column(id)));
+    } finally {
+      drawing.unlock();
+    }
+  }
+
   boolean isComputed(int column) {
     return schema.defaults().containsKey(column);
   }
@@ -173,10 +217,11 @@ public final class ChangeLayout implements WholeRows {
         ids.length == 0
             ? 0
             : (int) IntStream.range(0, from.size()).filter(row -> from.get(row) == 0).count();
-    return new Batch(
-        rows,
-        ids,
-        IntStream.of(ids).mapToObj(id -> defaults(schema.column(id), rows)).toArray(Vector[]::new));
+    IntFunction<Vector> values =
+        drawing == null || rows == 0
+            ? id -> defaults(schema.column(id), rows)
+            : defaultsTogether(omitted.stream().filter(it -> isComputed(it.id())).toList(), rows);
+    return new Batch(rows, ids, IntStream.of(ids).mapToObj(values).toArray(Vector[]::new));
   }
 
   /** Changes of one kind, from rows that begin with the named columns. */
@@ -187,11 +232,15 @@ public final class ChangeLayout implements WholeRows {
   /** KEY, OP and the named values, from a vector for each named column. */
   Batch arrange(Vector[] columns, LongVector ops, Locator locator) {
     int rows = ops.size();
+    IntFunction<Vector> drawn =
+        drawnWithKey.isEmpty() || rows == 0
+            ? id -> defaults(schema.column(id), rows)
+            : defaultsTogether(drawnWithKey, rows);
     Vector[] keyParts = new Vector[keyColumns.size()];
     for (int i = 0; i < keyParts.length; i++) {
       Column column = keyColumns.get(i);
       int at = named.indexOf(column);
-      keyParts[i] = at < 0 ? defaults(column, rows) : columns[at];
+      keyParts[i] = at < 0 ? drawn.apply(column.id()) : columns[at];
       requireValues(column, keyParts[i], null, locator);
     }
     SortedMap<Integer, Vector> vectors = new TreeMap<>();
@@ -203,6 +252,12 @@ public final class ChangeLayout implements WholeRows {
       if (!keyColumns.contains(column)) {
         requireValues(column, columns[i], ops, locator);
         vectors.put(column.id(), nullAt(columns[i], deletes));
+      }
+    }
+    for (Column column : drawnWithKey) {
+      if (!keyColumns.contains(column)) {
+        requireValues(column, drawn.apply(column.id()), ops, locator);
+        vectors.put(column.id(), drawn.apply(column.id()));
       }
     }
     int[] ids = vectors.keySet().stream().mapToInt(Integer::intValue).toArray();

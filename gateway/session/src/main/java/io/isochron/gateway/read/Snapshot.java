@@ -254,7 +254,9 @@ public final class Snapshot implements Tables {
 
   /** The latest delta, if it has had to learn of that. */
   public @Nullable Long latestSeen() {
-    return catalog == null || lacksLatest ? null : catalog.committed().lastDelta();
+    return catalog == null || !proven.includes(Scope.TABLES)
+        ? null
+        : catalog.committed().lastDelta();
   }
 
   /** A statement reads at its delta. */
