@@ -16,4 +16,4 @@ A shard that is too much for a query is still too much for a move: a merge holds
 
 **Rerun.** The find exits 0.
 
-**Cost.** While such a move runs, queries have fewer turns. One that needs more than are left waits for the move, and so for the cold store, and others wait behind it.
+**Cost.** While such a move runs, queries have fewer turns. One that needs more than are left waits for the move, and so for the cold store.

@@ -2,6 +2,7 @@ package io.isochron.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,5 +57,51 @@ class LaterRelationsTest extends GatewayTest {
     assertThat(one.run(BY_KEY)).isEqualTo("10");
     one.run("SET delta = " + with);
     assertThat(one.run(BY_KEY)).isEqualTo("99");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"; ", "; COMMIT; "})
+  void aTaggedRunOfAViewRepeatsOnceThatIsMadeAgain(String between) throws SQLException {
+    one.run(VIEW);
+    one.run("CREATE TAG #");
+    try {
+      for (int i = 0; i < 2; i++) {
+        one.run(String.join(between, "DROP VIEW #", WRITE, VIEW));
+        one.run("SET delta = '#'");
+        assertThat(one.run(BY_KEY)).isEqualTo("99");
+        one.run("RESET delta");
+      }
+    } finally {
+      two.run("DROP TAG #");
+    }
+  }
+
+  @Test
+  void aDroppedViewHidesATableAtJustTheDeltasThatHadIt() throws SQLException {
+    long with = one.commit(WRITE);
+    one.run(VIEW);
+    one.run(WRITE);
+    one.run("DROP VIEW #");
+    long without = one.commit(WRITE);
+    one.run(WRITE);
+    assertThat(one.run(BY_KEY)).isEqualTo("14");
+
+    one.run("SET delta = " + with);
+    one.refuses(SqlState.UNDEFINED_TABLE, BY_KEY);
+    two.run(VIEW);
+    assertThat(one.run(BY_KEY)).isEqualTo("99");
+    one.run("SET delta = " + without);
+    assertThat(one.run(BY_KEY)).isEqualTo("13");
+  }
+
+  @Test
+  void aViewThatCommitsAfterATagIsNoPartOfItsRun() throws SQLException {
+    two.run("BEGIN; " + VIEW);
+    one.run("CREATE TAG #");
+    two.run("COMMIT");
+    one.run("SET delta = '#'");
+    String read = one.run(BY_KEY);
+    two.run("DROP TAG #");
+    assertThat(read).isEqualTo("10");
   }
 }

@@ -34,7 +34,15 @@ class PastNamesTest extends GatewayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"UPDATE # SET n = 901", "TRUNCATE #", "UPSERT INTO # (id) VALUES (5)"})
+  @ValueSource(
+      strings = {
+        "UPDATE # SET n = 901",
+        "TRUNCATE #",
+        "UPSERT INTO # (id) VALUES (5)",
+        "DROP TABLE # PURGE",
+        "ALTER TABLE # DROP COLUMN n",
+        "CREATE UNIQUE INDEX ON # (n)"
+      })
   void aTransactionDoesNotChangeAnotherTableThanItReadsByThatName(String change)
       throws SQLException {
     var _ = hideBehindAnother();
@@ -141,5 +149,82 @@ class PastNamesTest extends GatewayTest {
       assertThat(Sql.text(read.executeQuery())).isEqualTo("3");
     }
     assertThat(one.run("SET delta = %d; SELECT sum(n) FROM #".formatted(loaded))).isEqualTo("30");
+  }
+
+  @Test
+  void aTransactionDoesNotPurgeAnEarlierNamesakeOfTheTableThatItReads() throws SQLException {
+    one.run("DROP TABLE #");
+    one.run("CREATE TABLE # (id INT PRIMARY KEY)");
+    one.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE #");
+    two.run("ALTER TABLE # RENAME TO #_done");
+    one.refuses(SqlState.ROLLED_BACK, "DROP TABLE # PURGE");
+  }
+
+  @Test
+  void aRebuiltTableIsDroppedUnderTheNameThatItsTransactionGaveIt() throws SQLException {
+    long twin = createTwin("#_twin");
+    one.run("DROP TABLE #");
+    one.run("ALTER TABLE #_twin ALTER n TYPE TEXT; ALTER TABLE #_twin RENAME TO #; DROP TABLE #");
+    assertThat(one.run("SELECT n FROM #_twin FOR SYSTEM_TIME AS OF DELTA " + twin)).isEqualTo("99");
+
+    one.run("DROP TABLE # PURGE");
+
+    assertThat(one.run("SELECT sum(n) FROM # FOR SYSTEM_TIME AS OF DELTA " + loaded))
+        .isEqualTo("30");
+    one.refuses(
+        SqlState.UNDEFINED_TABLE, "SELECT n FROM #_twin FOR SYSTEM_TIME AS OF DELTA " + twin);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE # (v INT)",
+        "CREATE TABLE # (v INT); ALTER TABLE # ADD PRIMARY KEY (v)",
+        "CREATE TABLE #_new (v INT); ALTER TABLE #_new RENAME TO #"
+      })
+  void aPurgeOfATableThatItsTransactionMadeAndDroppedSparesAnEarlierOne(String make)
+      throws SQLException {
+    one.run("DROP TABLE #");
+    one.run("BEGIN; " + make + "; DROP TABLE #; DROP TABLE # PURGE; COMMIT");
+    assertThat(one.run("SELECT sum(n) FROM # FOR SYSTEM_TIME AS OF DELTA " + loaded))
+        .isEqualTo("30");
+  }
+
+  @Test
+  void eachChangeSinceBeforeATableWasMadeIsRefusedAcrossARebuild() throws SQLException {
+    long rebuilt = one.commit("ALTER TABLE # ALTER n TYPE TEXT");
+    String count = "SELECT count(*) FROM %s('#', 0, %d)";
+    one.refuses(SqlState.UNDEFINED_TABLE, count.formatted("each_change", rebuilt));
+    assertThat(one.run(count.formatted("changes", rebuilt)))
+        .isEqualTo(one.run(count.formatted("each_change", loaded)))
+        .isEqualTo(one.run("SELECT count(*) FROM #"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"public.#", "#"})
+  void aViewThatNamesAColumnWithItsSchemaFollowsARename(String from) throws SQLException {
+    one.run("CREATE VIEW #_v AS SELECT sum(public.#.n) FROM " + from);
+    one.run("ALTER TABLE # RENAME TO #_new");
+    assertThat(one.run("TABLE #_v")).isEqualTo("30");
+  }
+
+  @Test
+  void aViewTellsItsTableFromAViewUnderTheNameThatTheTableHad() throws SQLException {
+    one.run("ALTER TABLE # RENAME TO #_all; ALTER TABLE #_all RENAME n TO m");
+    one.run("CREATE VIEW # AS SELECT * FROM #_all WHERE id = 1");
+    one.run("CREATE VIEW #_both AS SELECT (SELECT sum(m) FROM #) a, (SELECT sum(m) FROM #_all) b");
+    one.run("SET delta = " + loaded);
+    assertThat(one.run("TABLE #_both")).isEqualTo("10,30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NUMERIC(12,4)", "FLOAT8", "TEXT"})
+  void aViewGivesARetypedColumnItsOldTypeAtAnOldDelta(String type) throws SQLException {
+    one.run("ALTER TABLE # ALTER n TYPE " + type);
+    one.run("CREATE VIEW #_v AS SELECT n FROM # WHERE id = 1");
+    one.run("CREATE MATERIALIZED VIEW #_m AS SELECT n, count(*) FROM # WHERE id = 1 GROUP BY n");
+    one.run("SET delta = " + loaded);
+    assertThat(one.run("TABLE #_v")).isEqualTo("10");
+    assertThat(one.run("TABLE #_m")).isEqualTo("10,1");
   }
 }

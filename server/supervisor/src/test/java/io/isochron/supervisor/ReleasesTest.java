@@ -180,7 +180,8 @@ class ReleasesTest {
         Map.of(),
         0,
         Map.of(),
-        LastIds.NONE);
+        LastIds.NONE,
+        List.of());
   }
 
   private static Node node(String name) {

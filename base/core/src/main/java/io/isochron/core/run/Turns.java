@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Lets only so many be at work. The others wait in line, with no thread. Thread-safe. */
 public final class Turns {
@@ -13,6 +14,7 @@ public final class Turns {
   private final Deque<Waiter> line = new ArrayDeque<>();
   private final long all;
   private long free;
+  private long lent;
   private long ended;
 
   public Turns(long count) {
@@ -28,7 +30,7 @@ public final class Turns {
   /** Takes so many turns together, or all that there are if that is fewer. */
   public synchronized CompletableFuture<Done> take(long count) {
     long wanted = Math.min(count, all);
-    if (line.isEmpty() && free >= wanted) {
+    if (free >= wanted && next() == null) {
       free -= wanted;
       return CompletableFuture.completedFuture(Done.DONE);
     }
@@ -38,9 +40,36 @@ public final class Turns {
 
   /** Takes up to so many turns that are free and that nobody waits for, and says how many. */
   public synchronized long takeSpare(long count) {
-    long taken = line.isEmpty() ? Math.clamp(count, 0, free) : 0;
+    long taken = next() == null ? Math.clamp(count, 0, free) : 0;
     free -= taken;
     return taken;
+  }
+
+  /**
+   * Takes a turn for work that may last long, unless anyone waits. Until it is repaid, those who
+   * cannot do without it keep their places in line, but let the others pass.
+   */
+  public synchronized boolean tryToLend() {
+    if (!line.isEmpty() || free == 0) {
+      return false;
+    }
+    free--;
+    lent++;
+    return true;
+  }
+
+  public void repay(long count) {
+    giveBack(count, count);
+  }
+
+  /** The first in line who does not wait for lent turns. */
+  private @Nullable Waiter next() {
+    for (Waiter waiter : line) {
+      if (waiter.count <= all - lent) {
+        return waiter;
+      }
+    }
+    return null;
   }
 
   public long count() {
@@ -78,15 +107,21 @@ public final class Turns {
 
   /** Gives back what {@link #take(long)} took for that count. */
   public void giveBack(long count) {
-    List<Waiter> next = new ArrayList<>();
+    giveBack(count, 0);
+  }
+
+  private void giveBack(long count, long repaid) {
+    List<Waiter> served = new ArrayList<>();
     synchronized (this) {
       ended++;
       free += Math.min(count, all);
-      while (!line.isEmpty() && line.getFirst().count <= free) {
-        next.add(line.remove());
-        free -= next.getLast().count;
+      lent -= repaid;
+      for (Waiter first = next(); first != null && first.count <= free; first = next()) {
+        line.remove(first);
+        served.add(first);
+        free -= first.count;
       }
     }
-    next.forEach(waiter -> waiter.turn.complete(Done.DONE));
+    served.forEach(waiter -> waiter.turn.complete(Done.DONE));
   }
 }

@@ -299,6 +299,7 @@ public final class Branches {
       return List.of();
     }
     Diffs.apply(draft, branch);
+    ViewLives.dateFromCommit(draft, branch.edits());
     Counters.forgetUnused(draft);
     CatalogState merged = draft.state();
     List<String> names = new ArrayList<>();

@@ -392,6 +392,7 @@ final class Draft {
         types,
         lastFence,
         consumers,
-        lastIds);
+        lastIds,
+        ViewLives.formerAfter(this, lastDelta));
   }
 }

@@ -35,9 +35,22 @@ final class Generations {
     } else if (draft.entryFormat < 4) {
       shareAsFormat3(draft, command);
     } else {
+      if (command instanceof Command.DropTable drop) {
+        bequeathName(draft, draft.table(drop.table()));
+      }
       LogicalTable.among(draft.tables)
           .filter(it -> !it.superseded().isEmpty() && isTouched(draft, command, it.latest()))
           .forEach(it -> share(draft, it));
+    }
+  }
+
+  /**
+   * A generation that is dropped by the delta that began it leaves the one before as the latest.
+   */
+  private static void bequeathName(Draft draft, Table dropped) {
+    List<Table> earlier = before(draft, dropped.id());
+    if (!LogicalTable.holdsAnyDelta(dropped) && !earlier.isEmpty()) {
+      draft.put(Renames.named(draft, draft.table(earlier.getFirst().id()), dropped.name()));
     }
   }
 

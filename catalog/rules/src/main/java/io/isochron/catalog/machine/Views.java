@@ -100,12 +100,8 @@ final class Views {
     }
   }
 
-  /** A view takes no delta. It joins the latest one, unless a tag has fixed what that shows. */
   private static long firstDeltaOfNew(Draft draft, long latest) {
-    if (draft.entryFormat < 4) {
-      return 0;
-    }
-    return draft.tags.values().stream().anyMatch(it -> it.delta() == latest) ? latest + 1 : latest;
+    return draft.entryFormat < 4 ? 0 : ViewLives.joinedDelta(draft.tags, latest);
   }
 
   static int nextId(Draft draft) {

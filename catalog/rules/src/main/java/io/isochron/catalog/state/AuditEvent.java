@@ -40,16 +40,24 @@ public record AuditEvent(String kind, String object, String detail) {
     return of("alter_table", to, RENAMED_FROM + from);
   }
 
+  /** Whether it is that a table was dropped, and not purged. */
+  boolean dropsTable() {
+    return kind.equals("drop_table");
+  }
+
+  boolean createsTable() {
+    return kind.equals("create_table");
+  }
+
   /** Whether it is that a table of this name was dropped or renamed. */
   public boolean freesNameOfTable(String name) {
     return equals(ofRenamedTable(name, object))
-        || object.equals(name) && (kind.equals("drop_table") || kind.equals("purge_table"));
+        || object.equals(name) && (dropsTable() || kind.equals("purge_table"));
   }
 
   /** Whether it is that a table was created under this name, or has been given it. */
   public boolean givesNameToTable(String name) {
     return object.equals(name)
-        && (kind.equals("create_table")
-            || kind.equals("alter_table") && detail.startsWith(RENAMED_FROM));
+        && (createsTable() || kind.equals("alter_table") && detail.startsWith(RENAMED_FROM));
   }
 }

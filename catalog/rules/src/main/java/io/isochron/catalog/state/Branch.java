@@ -1,7 +1,9 @@
 package io.isochron.catalog.state;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * An open write's private version of the catalog. Its commit merges this, and its rollback forgets
@@ -34,5 +36,25 @@ public record Branch(
   /** Whether any definition has run, and has not been rolled back. */
   public boolean hasDefinitions() {
     return !events.isEmpty();
+  }
+
+  /**
+   * The names whose last dropped table the write had made itself. Only the events know of such a
+   * table.
+   */
+  public Set<String> namesOfVanishedTables() {
+    Set<String> made = new HashSet<>();
+    Set<String> vanished = new HashSet<>();
+    for (AuditEvent event : events) {
+      boolean isOfMade = made.removeIf(event::freesNameOfTable) || event.createsTable();
+      if (isOfMade && event.givesNameToTable(event.object())) {
+        made.add(event.object());
+      } else if (isOfMade && event.dropsTable()) {
+        vanished.add(event.object());
+      } else if (event.dropsTable()) {
+        vanished.remove(event.object());
+      }
+    }
+    return vanished;
   }
 }

@@ -53,7 +53,8 @@ public record CatalogState(
     @Since(3) Map<String, UserType> types,
     @Since(3) long lastFence,
     @Since(3) Map<String, NamedConsumer> consumers,
-    @Since(4) LastIds lastIds) {
+    @Since(4) LastIds lastIds,
+    @Since(4) List<FormerView> formerViews) {
 
   public CatalogState {
     if (backlog.bytes().isEmpty() && !stages.isEmpty()) {
@@ -94,7 +95,8 @@ public record CatalogState(
           Map.of(),
           0,
           Map.of(),
-          LastIds.NONE);
+          LastIds.NONE,
+          List.of());
 
   /** The table that had this name at a delta. */
   public Optional<Table> table(String name, long delta) {
@@ -166,7 +168,8 @@ public record CatalogState(
         other.types,
         lastFence,
         consumers,
-        lastIds);
+        lastIds,
+        other.formerViews);
   }
 
   public CatalogState withClocks(ClockDoubts doubts) {
@@ -198,7 +201,8 @@ public record CatalogState(
         types,
         lastFence,
         consumers,
-        lastIds);
+        lastIds,
+        formerViews);
   }
 
   /** The table that has an index of this name. */
@@ -254,6 +258,7 @@ public record CatalogState(
         && recoveries == other.recoveries
         && lastFence == other.lastFence
         && tableIds == other.tableIds
+        && formerViews == other.formerViews
         && tags == other.tags
         && views == other.views
         && types == other.types

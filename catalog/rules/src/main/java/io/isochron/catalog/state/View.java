@@ -83,8 +83,16 @@ public record View(
   }
 
   public View withId(int other) {
+    return with(other, since);
+  }
+
+  public View withSince(long delta) {
+    return with(id, delta);
+  }
+
+  private View with(int newId, long newSince) {
     return new View(
-        other,
+        newId,
         name,
         query,
         columns,
@@ -100,7 +108,7 @@ public record View(
         materialized,
         sequences,
         types,
-        since);
+        newSince);
   }
 
   /** Whether its query names a column of a table, whatever either is called now. */

@@ -32,7 +32,7 @@ class ReadIndexTest {
   @Test
   void eachPartOfTheStateIsComparedOrCannotChangeARead() {
     String compared =
-        "lastDelta access site recoveries lastFence tables tableIds tags views types sequences";
+        "lastDelta access site recoveries lastFence tables tableIds tags views formerViews types sequences";
     String harmless =
         "index clusterId formatVersion stampedAt nodes writes stages decidedAt coldClaims backlog audit lineage comments sessions clocks consumers lastIds";
 

@@ -98,7 +98,7 @@ public final class Alterations {
       }
     }
     if (!statement.ifExists() || state.table(name, state.lastDelta()).isPresent()) {
-      Table table = ReadRules.latest(state, session.searchPath(), statement.table());
+      Table table = ReadRules.toDefine(session, state, statement.table());
       session.rights(state).require(Right.OWNER, table);
       new Alterations(session, view, table).run(step);
     }

@@ -10,6 +10,7 @@ import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
+import io.isochron.coordinator.write.Write;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
@@ -110,6 +111,9 @@ public final class Definitions {
     List<String> absent = new ArrayList<>();
     for (TableName name : statement.tables()) {
       String stored = session.searchPath().find(state, name);
+      if (statement.purge() && !state.hasRelation(stored) && leftNothing(session, state, name)) {
+        continue;
+      }
       // PURGE also reaches a table that has been dropped without it.
       Optional<Table> last =
           ReadRules.everNamed(state, stored)
@@ -124,6 +128,7 @@ public final class Definitions {
         throw SqlState.UNDEFINED_TABLE.error("table \"" + name + "\" does not exist");
       }
       last.ifPresent(table -> session.rights(state).require(Right.OWNER, table));
+      last.ifPresent(table -> ReadRules.requireAsRead(session, state, name, table));
       last.ifPresent(table -> ids.add(table.id()));
       last.filter(table -> table.droppedAt() == 0).ifPresent(living::add);
       if (!state.hasRelation(stored)) {
@@ -160,6 +165,16 @@ public final class Definitions {
     session.definitions().lockToDrop(living, view);
     session.definitions().submit(commands, absent);
     return new Result.Completed(tag);
+  }
+
+  /** Whether the last table of a name is one that the transaction has made and dropped. */
+  private static boolean leftNothing(SessionState session, CatalogState state, TableName name) {
+    Write own = session.transaction().ownWrite();
+    if (own == null || !own.branch().hasDefinitions()) {
+      return false;
+    }
+    Set<String> names = Write.requireOpen(state, own.id()).definitions().namesOfVanishedTables();
+    return names.contains(session.searchPath().find(state, name, names::contains));
   }
 
   static void submit(SessionState session, Command.Definition command) {

@@ -34,6 +34,7 @@ public final class IndexDefinitions {
     Table table =
         ReadRules.table(
             state, session.searchPath().find(state, statement.table()), state.lastDelta());
+    ReadRules.requireAsRead(session, state, statement.table(), table);
     // A missing column is an error even where IF NOT EXISTS would skip the index.
     statement.columns().forEach(table::column);
     StoredExpression where =
@@ -73,7 +74,7 @@ public final class IndexDefinitions {
   public static Result create(SessionState session, Statement.CreateUniqueIndex statement) {
     session.definitions().takeLabel();
     CatalogState state = session.fresh();
-    Table table = ReadRules.latest(state, session.searchPath(), statement.table());
+    Table table = ReadRules.toDefine(session, state, statement.table());
     String name = statement.index().name();
     if (!statement.ifNotExists()
         || name == null

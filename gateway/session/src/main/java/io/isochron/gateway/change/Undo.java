@@ -80,7 +80,7 @@ public final class Undo {
     var _ = Changes.take(session, statement.table());
     Undo undo = new Undo(session);
     long delta = undo.snapshot.deltaOf(statement.delta());
-    Table table = ReadRules.latest(undo.state, session.searchPath(), statement.table());
+    Table table = ReadRules.toDefine(session, undo.state, statement.table());
     undo.requireRights(table);
     LogicalTable whole = LogicalTable.of(undo.state, table);
     Table past =

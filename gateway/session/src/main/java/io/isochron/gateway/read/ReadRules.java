@@ -5,6 +5,7 @@ import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.statement.TableName;
 import java.util.Comparator;
@@ -42,19 +43,50 @@ public final class ReadRules {
 
   /** The table that a change names. Its transaction's reads must mean the same by that name. */
   public static Table toChange(SessionState session, CatalogState state, TableName name) {
-    SearchPath path = session.searchPath();
-    Table table = latest(state, path, name);
+    Table table = latest(state, session.searchPath(), name);
+    requireNamedAsRead(session, state, name, table);
+    return table;
+  }
+
+  /** The table that a definition names, if {@link #requireAsRead} allows it. */
+  public static Table toDefine(SessionState session, CatalogState state, TableName name) {
+    Table table = latest(state, session.searchPath(), name);
+    requireAsRead(session, state, name, table);
+    return table;
+  }
+
+  /** Refuses a table, living or dropped, if the transaction's reads mean another by its name. */
+  public static void requireAsRead(
+      SessionState session, CatalogState state, TableName name, Table table) {
+    requireNamedAsRead(session, state, name, table);
     Long delta = session.transaction().snapshot();
     if (delta != null
-        && !table
-            .name()
-            .equals(
-                path.findAt(state, name, delta, false, session.definitions().known()::alters))) {
-      throw SqlState.ROLLED_BACK.error(
-          "\"%s\" was another table at this transaction's delta %d; retry the transaction"
-              .formatted(name, delta));
+        && !session.definitions().known().alters(table.name())
+        && state
+            .table(table.name(), delta)
+            .filter(
+                it -> !LogicalTable.of(state, it).id().equals(LogicalTable.of(state, table).id()))
+            .isPresent()) {
+      throw wasAnother(name, delta);
     }
-    return table;
+  }
+
+  private static void requireNamedAsRead(
+      SessionState session, CatalogState state, TableName name, Table table) {
+    Long delta = session.transaction().snapshot();
+    if (delta == null) {
+      return;
+    }
+    CatalogView own = session.definitions().known();
+    if (!table.name().equals(session.searchPath().findAt(state, name, delta, false, own::alters))) {
+      throw wasAnother(name, delta);
+    }
+  }
+
+  private static IsochronException wasAnother(TableName name, long delta) {
+    return SqlState.ROLLED_BACK.error(
+        "\"%s\" was another table at this transaction's delta %d; retry the transaction"
+            .formatted(name, delta));
   }
 
   /**

@@ -176,7 +176,10 @@ public record SearchPath(
         found = state.table(stored, delta).filter(state.rights(user)::sees).isPresent();
       } else if (isNamed) {
         View view = state.views().get(stored);
-        found = state.table(stored, delta).isPresent() || view != null && view.since() <= delta;
+        found =
+            state.table(stored, delta).isPresent()
+                || view != null && view.since() <= delta
+                || state.formerViews().stream().anyMatch(it -> it.had(stored, delta));
       } else {
         found =
             state.table(stored, delta).isPresent()
@@ -243,7 +246,9 @@ public record SearchPath(
     }
     String schema = access.schemaOf(stored);
     return !access.isDropped(schema)
-        && schemaAt(state, name.name(), delta, false, _ -> false).equals(Optional.of(schema));
+        && schemaAt(state, name.name(), delta, false, _ -> false).equals(Optional.of(schema))
+        && (state.formerViews().isEmpty()
+            || schemaAt(state, name.name(), delta, true, _ -> false).equals(Optional.of(schema)));
   }
 
   /** The stored name of a thing that is being created. */

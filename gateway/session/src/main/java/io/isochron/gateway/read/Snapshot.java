@@ -395,16 +395,20 @@ public final class Snapshot implements Tables {
                   namesItsDelta(reference),
                   it -> reference.isLatest() && readsAltered(it));
     }
-    String home = holder.homes().getOrDefault(name.name(), Namespace.PUBLIC);
-    String written =
-        SearchPath.inSchema(
-            state(),
-            session.searchPath().schemaNamed(requireNonNullElse(name.schema(), home)),
-            name.name());
+    String written = writtenName(holder, name);
     Integer id = holder.tables().get(written);
     return id != null && (reference.isLatest() || holder.materialized())
         ? nameOf(id, namedDelta(reference))
         : written;
+  }
+
+  /** The stored name that a name in a view had to its writer. */
+  private String writtenName(io.isochron.catalog.state.View holder, TableName name) {
+    String home = holder.homes().getOrDefault(name.name(), Namespace.PUBLIC);
+    return SearchPath.inSchema(
+        state(),
+        session.searchPath().schemaNamed(requireNonNullElse(name.schema(), home)),
+        name.name());
   }
 
   /**
@@ -475,7 +479,7 @@ public final class Snapshot implements Tables {
     var holder = holder(reference);
     if (holder == null) {
       return !meansTable(reference, name);
-    } else if (!holder.views().containsKey(name)) {
+    } else if (!holder.views().containsKey(writtenName(holder, reference.name()))) {
       return false;
     }
     Long at = reference.isLatest() ? null : pastDelta(reference);
@@ -664,7 +668,7 @@ public final class Snapshot implements Tables {
         .forEach(
             (name, id) ->
                 seen.put(
-                    nameOf(id, at),
+                    name,
                     new Stored(
                         generation(id, at).id(),
                         name,
@@ -742,7 +746,7 @@ public final class Snapshot implements Tables {
       requireCommitted(first);
     }
     table.requireRetained(first);
-    if (first < table.createdAt() && LogicalTable.of(state(), table).at(first).isPresent()) {
+    if (first < table.createdAt() && needsEarlierGeneration(table, period, first)) {
       throw SqlState.UNDEFINED_TABLE.error(
           "\"%s\" was rebuilt by delta %d, so its changes since delta %d cannot be listed; read both deltas whole"
               .formatted(name, table.createdAt(), first));
@@ -753,6 +757,14 @@ public final class Snapshot implements Tables {
               .formatted(name, first, table.createdAt()));
     }
     return new Span(table, first, last);
+  }
+
+  /** Net changes since before the table was made are just its rows, however they were stored. */
+  private boolean needsEarlierGeneration(Table table, TableRef.Period period, long first) {
+    LogicalTable whole = LogicalTable.of(state(), table);
+    return period == TableRef.Period.EACH_CHANGE
+        ? whole.createdAt() < table.createdAt()
+        : whole.at(first).isPresent();
   }
 
   /**

@@ -43,6 +43,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSnapshot;
+import org.jspecify.annotations.Nullable;
 
 /** Binds a table, at whatever period it names, or a function that stands for one. */
 final class TableBinder {
@@ -262,10 +263,20 @@ final class TableBinder {
         && relation instanceof Tables.Stored table) {
       queries.binding.uses().watch(table, from.columns());
     }
-    if (reference.isLatest() || queries.binding.whenOfView != null) {
-      from = Views.asSeen(from, relation, queries.seen.get(relation.name()), queries.binding);
-    }
-    return from.inSchema(relation.schemaAs(name.name()));
+    Tables.Relation seen =
+        reference.isLatest() || queries.binding.whenOfView != null ? seenAs(relation) : null;
+    return Views.asSeen(from, relation, seen, queries.binding)
+        .inSchema((seen != null ? seen : relation).schemaAs(name.name()));
+  }
+
+  /** What the writer of the view that is being bound saw. A table may have had another name. */
+  private Tables.@Nullable Relation seenAs(Tables.Relation relation) {
+    return relation instanceof Tables.Stored table
+        ? queries.seen.values().stream()
+            .filter(it -> it instanceof Tables.Stored seen && seen.id() == table.id())
+            .findAny()
+            .orElse(null)
+        : queries.seen.get(relation.name());
   }
 
   /** A materialized view at a delta is its query over its table at that delta. */

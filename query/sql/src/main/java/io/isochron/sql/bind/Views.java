@@ -1,5 +1,6 @@
 package io.isochron.sql.bind;
 
+import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a view's query in place of its name. */
@@ -48,7 +48,7 @@ final class Views {
     }
     query = withStoredColumns(query, view.columns());
     query = withTypesAsStored(query, view);
-    if (!hasTypes(query.values(), view.columns())) {
+    if (query.values().size() != view.columns().size()) {
       throw SqlState.UNDEFINED_COLUMN.error(
           "view \"%s\" needs columns that its tables did not have at this delta"
               .formatted(view.name()));
@@ -68,24 +68,10 @@ final class Views {
         : Nodes.mapInputs(node, input -> through(view, input));
   }
 
-  /** An enum may have gained labels since the view was made. */
-  private static boolean hasTypes(List<Expr> values, List<Column> columns) {
-    return values.size() == columns.size()
-        && IntStream.range(0, values.size())
-            .allMatch(
-                i ->
-                    values.get(i).type().equals(columns.get(i).type())
-                        || values
-                            .get(i)
-                            .type()
-                            .scalar()
-                            .isSameEnum(columns.get(i).type().scalar()));
-  }
-
   /**
-   * At an older delta, a column may be narrower. And in format 1, NULLIF of a date or a timestamp
-   * had the wider type of its two arguments. Up to format 3, that of an exact number and a REAL was
-   * a REAL.
+   * At an older delta, a column may be narrower; one of another type keeps that. And in format 1,
+   * NULLIF of a date or a timestamp had the wider type of its two arguments. Up to format 3, that
+   * of an exact number and a REAL was a REAL.
    */
   private static Relation withTypesAsStored(Relation query, Tables.View view) {
     List<Column> columns = view.columns();
@@ -115,9 +101,10 @@ final class Views {
     if (now instanceof Tables.Stored table
         && then instanceof Tables.Stored old
         && old.id() == table.id()) {
-      List<Integer> ids = table.schema().columns().stream().map(Column::id).toList();
+      List<Integer> places =
+          table.schema().columns().stream().map(it -> ColumnIds.nth(it.id())).toList();
       for (Column column : old.schema().visibleColumns()) {
-        int position = ids.indexOf(column.id());
+        int position = places.indexOf(ColumnIds.nth(column.id()));
         // One that is gone keeps its place, which a list of aliases counts on.
         Expr.Input value =
             position >= 0

@@ -97,9 +97,9 @@ final class ScanMemory {
     }
 
     boolean tryToGrow() {
-      long more = turns.get() < most ? lender.takeSpare(1) : 0;
-      turns.addAndGet(more);
-      return more > 0;
+      boolean grows = turns.get() < most && lender.tryToLend();
+      turns.addAndGet(grows ? 1 : 0);
+      return grows;
     }
 
     boolean isWanted() {
@@ -109,7 +109,7 @@ final class ScanMemory {
     void repay() {
       long owed = turns.getAndSet(0);
       if (owed > 0) {
-        lender.giveBack(owed);
+        lender.repay(owed);
       }
     }
   }

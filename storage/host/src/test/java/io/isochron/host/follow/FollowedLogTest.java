@@ -84,7 +84,8 @@ class FollowedLogTest {
             Map.of(),
             0,
             Map.of(),
-            LastIds.NONE);
+            LastIds.NONE,
+            List.of());
   }
 
   private FollowedLog start(Stretch... stretches) {

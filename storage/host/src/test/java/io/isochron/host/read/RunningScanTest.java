@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an engine's cursor holds counts against a node's memory for scans. */
 @Timeout(120)
@@ -88,9 +87,6 @@ class RunningScanTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a query that waits for the turns which a move has borrowed holds up the line",
-      withExceptions = AssertionError.class)
   void aSmallQueryDoesNotWaitForAMoveOfHistory() {
     try (ScanMemory.Share move = memory.admitMove()) {
       Futures.join(move.awaitTurn());
@@ -103,6 +99,29 @@ class RunningScanTest {
 
       assertThat(memory.admit(0, false).awaitTurn()).isDone();
     }
+  }
+
+  @Test
+  void aLargeQueryThatWasPassedIsFirstOnceTheMoveEnds() {
+    ScanMemory.Share move = memory.admitMove();
+    Futures.join(move.awaitTurn());
+    move.addForCursor(70 * MB);
+    ScanMemory.Share large = memory.admit(0, false);
+    Futures.join(large.awaitTurn());
+    assertThatThrownBy(() -> large.addForCursor(30 * MB)).hasMessageContaining("no memory");
+    assertThat(large.startsAgain()).isTrue();
+    CompletableFuture<Done> largeTurn = large.awaitTurn();
+    ScanMemory.Share passing = memory.admit(0, false);
+    assertThat(passing.awaitTurn()).isDone();
+
+    move.close();
+    CompletableFuture<Done> laterTurn = memory.admit(0, false).awaitTurn();
+    passing.close();
+
+    assertThat(largeTurn).isDone();
+    assertThat(laterTurn).isNotDone();
+    large.close();
+    assertThat(laterTurn).isDone();
   }
 
   @Test
