@@ -37,6 +37,7 @@ public final class Rules {
     boolean recovery = entry.request() instanceof Request.Recover;
     if (entry.term() != 0 || recovery) {
       draft.beginStretch(entry, recovery);
+      OldTerms.forget(draft);
     }
     try {
       if (entry.request() instanceof Request.Submit submit) {

@@ -173,7 +173,11 @@ public record Witnesses(List<Running> running, List<Witness> all, Set<String> un
   void requireDataOf(CatalogState state, String member) {
     List<String> ahead =
         of(state)
-            .filter(it -> it.followed.hasDeletedBeyond(state) || hasGivenUp(it.followed, state))
+            .filter(
+                it ->
+                    it.followed.hasDeletedBeyond(state)
+                        || it.followed.isTooFarFrom(state.lineage())
+                        || hasGivenUp(it.followed, state))
             .map(Witness::node)
             .distinct()
             .toList();

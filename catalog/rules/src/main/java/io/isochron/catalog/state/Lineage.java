@@ -2,6 +2,7 @@ package io.isochron.catalog.state;
 
 import io.isochron.core.bytes.Since;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -21,13 +22,22 @@ import org.pcollections.TreePVector;
  *
  * @param stretches oldest first; of format 1's time, only the recoveries
  * @param gaps the numbers that recoveries have skipped; those of formats 1 and 2 skipped none
+ * @param forgotten the stretches that are left out; at most one run between two recoveries
  */
-public record Lineage(List<Stretch> stretches, @Since(3) DeltaGaps gaps) {
+public record Lineage(
+    List<Stretch> stretches, @Since(3) DeltaGaps gaps, @Since(4) List<Forgotten> forgotten) {
   public static final Lineage NONE = new Lineage(List.of());
 
   /** One that has skipped no number. */
   public Lineage(List<Stretch> stretches) {
-    this(stretches, DeltaGaps.NONE);
+    this(stretches, DeltaGaps.NONE, List.of());
+  }
+
+  /** The stretches from one index on, before the one that begins at another. None is a recovery. */
+  public record Forgotten(long from, long before) {
+    boolean covers(Stretch stretch) {
+      return !stretch.recovery && from <= stretch.index && stretch.index < before;
+    }
   }
 
   /**
@@ -61,22 +71,46 @@ public record Lineage(List<Stretch> stretches, @Since(3) DeltaGaps gaps) {
   }
 
   public Lineage plus(Stretch next) {
-    return new Lineage(TreePVector.from(stretches).plus(next), gaps);
+    return new Lineage(TreePVector.from(stretches).plus(next), gaps, forgotten);
+  }
+
+  /** Keeps only so many of the stretches since the last recovery, once there are twice as many. */
+  public Lineage keeping(int latest) {
+    int end = stretches.size() - latest;
+    if (end < latest) {
+      return this;
+    }
+    List<Stretch> kept = new ArrayList<>(stretches);
+    int first = kept.size();
+    while (first > 0 && !kept.get(first - 1).recovery) {
+      first--;
+    }
+    if (end - first < latest) {
+      return this;
+    }
+    List<Forgotten> runs = new ArrayList<>(forgotten);
+    long from = kept.get(first).index;
+    if (!runs.isEmpty() && runs.getLast().before == from) {
+      from = runs.removeLast().from;
+    }
+    runs.add(new Forgotten(from, kept.get(end).index));
+    kept.removeIf(runs.getLast()::covers);
+    return new Lineage(TreePVector.from(kept), gaps, List.copyOf(runs));
   }
 
   /** This, once a node has started at a time. A term's first entry may carry no true time. */
   public Lineage runningAt(Instant time) {
     DeltaGaps ended = gaps.endedAt(time);
-    return ended.equals(gaps) ? this : new Lineage(stretches, ended);
+    return ended.equals(gaps) ? this : new Lineage(stretches, ended, forgotten);
   }
 
   public Lineage plus(DeltaGaps.Gap gap) {
-    return new Lineage(stretches, gaps.plus(gap));
+    return new Lineage(stretches, gaps.plus(gap), forgotten);
   }
 
   /** What a new cluster takes over with the deltas, since it has no terms yet. */
   public Lineage withoutStretches() {
-    return new Lineage(List.of(), gaps);
+    return new Lineage(List.of(), gaps, List.of());
   }
 
   /** The index of the first entry of the latest stretch, or 0. */
@@ -106,12 +140,26 @@ public record Lineage(List<Stretch> stretches, @Since(3) DeltaGaps gaps) {
    * The stretch with which this goes its own way, or null if the other has all of its stretches.
    */
   public @Nullable Stretch firstNotIn(Lineage other) {
-    for (int nth = 0; nth < stretches.size(); nth++) {
-      if (nth >= other.stretches.size() || !stretches.get(nth).equals(other.stretches.get(nth))) {
-        return stretches.get(nth);
+    List<Stretch> own = rememberedBy(other);
+    List<Stretch> theirs = other.rememberedBy(this);
+    for (int nth = 0; nth < own.size(); nth++) {
+      if (nth >= theirs.size() || !own.get(nth).equals(theirs.get(nth))) {
+        return own.get(nth);
       }
     }
     return null;
+  }
+
+  private List<Stretch> rememberedBy(Lineage other) {
+    return stretches.stream()
+        .filter(stretch -> other.forgotten.stream().noneMatch(run -> run.covers(stretch)))
+        .toList();
+  }
+
+  /** Whether the other ends, or goes its own way, among stretches that this has forgotten. */
+  public boolean hasForgottenPartingFrom(Lineage other) {
+    Stretch first = firstNotIn(other);
+    return first != null && forgotten.stream().anyMatch(run -> run.before == first.index);
   }
 
   /** Up to this number, a delta that both have is the same. The greatest, if they never part. */

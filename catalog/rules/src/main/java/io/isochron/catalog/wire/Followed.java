@@ -79,6 +79,16 @@ public record Followed(
     return recoveries.containsAll(state.lineage().recoveries());
   }
 
+  /**
+   * Whether too many elections lie between this and a catalog to tell which deltas they share. A
+   * node hears only of entries that have committed, so one that is merely old shares all of its
+   * own.
+   */
+  public boolean isTooFarFrom(Lineage catalog) {
+    return lineage.hasForgottenPartingFrom(catalog)
+        || catalog.hasForgottenPartingFrom(lineage) && lineage.firstNotIn(catalog) != null;
+  }
+
   /** The last delta that a state and this node both have, as one and the same. */
   public long lastDeltaSharedWith(CatalogState state) {
     return Math.min(lastDelta, state.lastDeltaSharedWith(lineage));

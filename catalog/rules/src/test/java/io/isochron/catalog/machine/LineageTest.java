@@ -6,13 +6,15 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ClockReading;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Followed;
 import io.isochron.core.bytes.Codec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LineageTest {
   @Test
@@ -21,9 +23,6 @@ class LineageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the list of terms is never trimmed",
-      withExceptions = AssertionError.class)
   void theStateDoesNotGrowWithEveryElection() {
     assertThat(bytesAfter100000Elections()).isLessThan(1 << 20);
   }
@@ -34,6 +33,54 @@ class LineageTest {
     Lineage second = startedAt(Instant.parse("2027-01-05T12:01:00Z"));
 
     assertThat(first.lastSharedIndex(second)).isEqualTo(1);
+  }
+
+  /** A lineage, beside the one that it would be if nothing were forgotten. */
+  private record Twins(Lineage trimmed, Lineage whole) {
+    Twins plus(Lineage.Stretch next) {
+      return new Twins(trimmed.plus(next).keeping(3), whole.plus(next));
+    }
+  }
+
+  @Test
+  void forgettingChangesNoComparisonThatIsNotRefused() {
+    int refused = 0;
+    int compared = 0;
+    for (int seed = 1; seed <= 100; seed++) {
+      List<Twins> all = branchingHistory(new Random(seed));
+      for (Twins node : all) {
+        Followed followed = Followed.of(node.trimmed);
+        for (Twins catalog : all) {
+          boolean isOnlyOlder = node.whole.firstNotIn(catalog.whole) == null;
+          if (followed.isTooFarFrom(catalog.trimmed)) {
+            assertThat(isOnlyOlder).isFalse();
+            refused++;
+            continue;
+          }
+          assertThat(node.trimmed.firstNotIn(catalog.trimmed))
+              .isEqualTo(node.whole.firstNotIn(catalog.whole));
+          long shared = node.whole.lastSharedDelta(catalog.whole);
+          assertThat(node.trimmed.lastSharedDelta(catalog.trimmed))
+              .isBetween(shared, isOnlyOlder ? Long.MAX_VALUE : shared);
+          compared += isOnlyOlder || catalog.trimmed.forgotten().isEmpty() ? 0 : 1;
+        }
+      }
+    }
+    assertThat(refused).isGreaterThan(1000);
+    assertThat(compared).isGreaterThan(1000);
+  }
+
+  /** Elections, and now and then a recovery from any earlier log. */
+  private static List<Twins> branchingHistory(Random random) {
+    List<Twins> all = new ArrayList<>(List.of(new Twins(Lineage.NONE, Lineage.NONE)));
+    for (long nth = 1; nth <= 50; nth++) {
+      boolean recovers = random.nextInt(15) == 0;
+      Twins from = recovers ? all.get(random.nextInt(all.size())) : all.getLast();
+      all.add(
+          from.plus(
+              new Lineage.Stretch(nth, 10 * nth, Instant.EPOCH, 10 * nth - 1, nth, recovers)));
+    }
+    return all;
   }
 
   private static Lineage startedAt(Instant time) {

@@ -65,6 +65,12 @@ public final class FollowedLog {
     this.disk = disk;
     CatalogState now = ofThisRun();
     stored = read(disk).orElseGet(() -> ofFormat1(disk, now.lineage()));
+    if (stored.isTooFarFrom(now.lineage())) {
+      throw SqlState.BAD_CONFIGURATION.error(
+          "the catalog goes on from a log that is thousands of elections older than the one that this"
+              + " node followed, so nothing says which of its deltas are the catalog's; recover from a"
+              + " newer folder, or empty this node's data folder");
+    }
     boolean recovered = !stored.knowsRecoveriesOf(now);
     long shared = stored.lastDeltaSharedWith(now);
     if (!recovered
