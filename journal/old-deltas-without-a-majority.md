@@ -19,3 +19,12 @@ The cost is that one dead gateway ends it, as when a lost machine had both a mem
 The same proof would cover the latest delta if gateways also told of their small commits. We left that: a gateway added during a partition is unknown to the others, which would then be a stale read and not merely a late refusal.
 
 On real processes with two of three members dead, the first read took 0.9 s. Prepared point reads through JDBC then took 3 to 8 ms each on four busy cores, as they take the general path.
+
+## With a dead gateway
+
+We tried passing over a silent gateway when every engine node answers. The read then succeeded with a gateway and two members dead, but a dropped view was served too.
+`NoMajorityTest.aGatewayThatDiedWithTheMajorityMayHaveAcknowledgedWhatNobodyElseKnows` is that run: those three are cut off, acknowledge the drop, and die. Nobody who is left can tell it from a run without the drop,
+so no change to the reader alone can be right.
+
+The writer would have to wait, for every gateway or else for engine nodes that the reader is sure to ask. Then a `REVOKE` gets no answer while those are down, which the guarantees do not allow.
+And engine nodes that were added during the partition could make up that number unknown to the reader. So the refusal stays.

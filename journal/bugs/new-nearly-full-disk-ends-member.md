@@ -6,7 +6,8 @@
 
 **Fix.** Both are a full disk, and the member stays at its gate.
 
-**Test.** `LogFilesTest.aLogThatFindsNoRoomIsAFullDiskAndNoBug`, seen to fail before. A lack of room while Ratis starts has no test.
+**Test.** `LogFilesTest.aLogThatFindsNoRoomIsAFullDiskAndNoBug`, seen to fail before. `FullAtStartTest` takes the room away as Ratis starts, for its lock, its vote and its voters. It needed no further fix.
+Nor did a real member whose writes to its lock, its log or its vote failed for 36 s from its start: each time it took part again once they worked.
 
 **Rerun.** The find exits 0 on real processes.
 

@@ -189,6 +189,28 @@ class NoMajorityTest {
     assertThat(answers).containsExactly("20");
   }
 
+  /** To all the nodes that are left, this run looks just like one in which nothing was dropped. */
+  @Test
+  void aGatewayThatDiedWithTheMajorityMayHaveAcknowledgedWhatNobodyElseKnows() {
+    play(
+        () -> {
+          sql.runOn(other, "CREATE VIEW old AS " + AT_2);
+          assertThat(sql.runOn(reader, "SELECT v FROM old")).containsExactly("20");
+          SimNode left = aFollower();
+          List<SimNode> dying = new ArrayList<>(members);
+          dying.set(dying.indexOf(left), other);
+          List<SimNode> living = new ArrayList<>(cluster.nodes);
+          living.removeAll(dying);
+          cluster.log.cutOff(left.name(), true);
+          dying.forEach(node -> cut(node, living));
+          sql.runOn(other, "DROP VIEW old");
+          dying.forEach(node -> node.crash(SimDisk.Crash.PROCESS));
+          cluster.network.heal();
+
+          requireRefused("SELECT v FROM old", SqlState.UNAVAILABLE);
+        });
+  }
+
   @Test
   void aPastTimeIsReadWithoutAMajority() {
     aPastTimeIsReadAfter(() -> cut(reader, members));
