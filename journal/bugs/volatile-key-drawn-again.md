@@ -6,6 +6,6 @@
 
 **Cause.** Each binding of a call has its own number, so a select item never matched its key. Where they did match, two operators each computed the value.
 
-**Fix.** Keys are matched without those numbers. The keys of `DISTINCT ON` and windows (`DrawnKeys`), and what an aggregate both takes and sorts by, become columns first.
+**Fix.** Keys are matched without those numbers, and an item that `GROUP BY` names is bound only once. The keys of `DISTINCT ON` and windows (`DrawnKeys`), and what an aggregate both takes and sorts by, become columns first.
 
 **Test.** `VolatileCallsTest.aValueThatIsGroupedOrSortedByIsDrawnOnce`, and three more places in `DrawAgreementTest`.

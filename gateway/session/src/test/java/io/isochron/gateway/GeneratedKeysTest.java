@@ -1,7 +1,9 @@
 package io.isochron.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.isochron.catalog.Command;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.util.List;
@@ -55,6 +57,23 @@ class GeneratedKeysTest extends GatewayTest {
     one.run("SELECT setval('#s_id_seq', 3)");
     one.run(mixed.formatted(2));
     assertThat(one.run("SELECT * FROM #s ORDER BY 1")).isEqualTo("2,given;4,drawn");
+  }
+
+  @Test
+  void suchAnUpsertKeepsItsNumberIfItRunsAgain() throws SQLException {
+    one.run("CREATE TABLE #s (id SERIAL PRIMARY KEY, name TEXT) WITH (shards = 2)");
+    LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
+    catalog.intercept(
+        command -> {
+          if (command instanceof Command.TakeNumbers) {
+            catalog.behave();
+            assertThatNoException().isThrownBy(() -> two.run(GIVEN));
+          }
+          return command;
+        });
+    one.refuses(
+        SqlState.UNIQUE_VIOLATION,
+        "UPSERT INTO #s VALUES (50, 'given'), (DEFAULT, 'one'), (DEFAULT, 'two')");
   }
 
   @Test

@@ -19,7 +19,8 @@ class VolatileCallsTest extends GatewayTest {
       SELECT @ / 3, count(*) FROM ~ GROUP BY ROLLUP (1) ORDER BY 1 | 0,2;1,3;2,1;null,6
       SELECT CASE @ WHEN 1 THEN 7 WHEN 2 THEN 7 END, count(*) FROM ~ GROUP BY 1 ORDER BY 1 | 7,2;null,4
       SELECT rank() OVER w, count(*) OVER w FROM ~ WINDOW w AS (ORDER BY @ % 7) ORDER BY 1 LIMIT 1 | 1,1
-      SELECT DISTINCT ON (@ / 3) @ / 3 FROM ~ ORDER BY 1 | 0;1;2
+      SELECT (SELECT @ / 3 + 0 * a) k, count(*) FROM ~ GROUP BY k ORDER BY k | 0,2;1,3;2,1
+          SELECT DISTINCT ON (@ / 3) @ / 3 FROM ~ ORDER BY 1 | 0;1;2
       SELECT DISTINCT ON (@ / 3) a FROM ~ ORDER BY @ / 3, a | 1;3;6
       SELECT @ % 2, count(*) OVER (PARTITION BY @ % 2), @ > 6 FROM ~ ORDER BY 1 LIMIT 1 | 0,3,t
       SELECT @, rank() OVER (ORDER BY @ DESC) FROM ~ ORDER BY 2 LIMIT 1 | 6,1

@@ -11,6 +11,7 @@ import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
+import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Constraint;
 import io.isochron.executor.plan.Plan;
 import io.isochron.gateway.read.CompiledPlan;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,9 +223,21 @@ public final class LoneChange {
   private static boolean numbersOnlyNewRows(Planned.Change change) {
     return switch (change.verb()) {
       case INSERT -> change.conflict() != Planned.Conflict.UPDATE || drawsKeys(change);
-      case UPSERT -> drawsKeys(change);
+      case UPSERT -> drawsKeys(change) || drawsOnlyWithKeys(change);
       case UPDATE, DELETE, MERGE -> false;
     };
+  }
+
+  /** Whether some rows of an UPSERT draw their keys, and the others draw nothing. */
+  private static boolean drawsOnlyWithKeys(Planned.Change change) {
+    return change.plan() instanceof Plan.Values values
+        && change.columns().stream()
+            .map(Column::id)
+            .toList()
+            .containsAll(change.table().schema().defaults().keySet())
+        && IntStream.range(0, values.rows().size())
+            .filter(row -> values.rows().get(row).stream().anyMatch(VolatileFunction::isCalledBy))
+            .allMatch(change.drawnRows()::contains);
   }
 
   private static boolean drawsKeys(Planned.Change change) {

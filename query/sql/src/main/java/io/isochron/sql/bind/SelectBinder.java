@@ -19,7 +19,9 @@ import io.isochron.sql.logical.Relation;
 import io.isochron.sql.logical.Workspace;
 import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -45,6 +47,9 @@ final class SelectBinder {
   private final From from;
   private final Scope scope;
   private final List<Item> items = new ArrayList<>();
+
+  /** By their places, the volatile items that GROUP BY names. To bind one again would draw anew. */
+  private final Map<Integer, Expr> groupedBy = new HashMap<>();
 
   SelectBinder(QueryBinder queries, SqlSelect select, Scope outer) {
     this(
@@ -90,7 +95,14 @@ final class SelectBinder {
     Expansion expansion = new Expansion(queries.workspace);
     ExprBinder binder = new ExprBinder(queries, scope, "SELECT", grouping, windows, expansion);
     List<String> names = items.stream().map(Item::name).toList();
-    List<Expr> values = items.stream().map(it -> it.binder().apply(binder)).toList();
+    List<Expr> values =
+        IntStream.range(0, items.size())
+            .mapToObj(
+                i ->
+                    groupedBy.containsKey(i)
+                        ? grouping.asKey(groupedBy.get(i))
+                        : items.get(i).binder().apply(binder))
+            .toList();
     Node node = Node.filter(from.node(), where());
     List<Expr> having =
         new ExprBinder(queries, scope, "HAVING", grouping, null).conjuncts(select.getHaving());
@@ -188,7 +200,15 @@ final class SelectBinder {
   private List<List<Expr>> groupingSets() {
     ExprBinder binder = new ExprBinder(queries, scope, "GROUP BY");
     List<String> names = items.stream().map(Item::name).toList();
-    IntFunction<Expr> output = i -> items.get(i).binder().apply(binder);
+    IntFunction<Expr> output =
+        i -> {
+          Expr item =
+              groupedBy.containsKey(i) ? groupedBy.get(i) : items.get(i).binder().apply(binder);
+          if (VolatileFunction.isCalledBy(item)) {
+            groupedBy.put(i, item);
+          }
+          return item;
+        };
     Function<SqlNode, Expr> term =
         key -> {
           boolean isInput =
