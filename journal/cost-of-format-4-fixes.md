@@ -10,3 +10,16 @@
 
 Deltas took 6 to 23% longer in each pair. The ranges overlap, and the machine was uneven: its host took processor time in the first pair, and in the third the last four deltas of both were slow.
 The cause was not looked for.
+
+## Archiving
+
+`./isochron bench --history --small-deltas 5` moves 103 million versions to cold files, under 20,000 latest reads a second and reads of old deltas. It ran three times each on e2aff47f and 4cb9f71b, in turn, on a machine of the same kind.
+All 15 million lookups, and every scan, were right.
+
+| | e2aff47f | 4cb9f71b |
+| --- | --- | --- |
+| The move, s | 17, 30, 16 | 90, 73, 30 |
+| Seconds that the cores waited for the host, over the whole run | 48, 4,192, 2,016 | 3,135, 3,384, 639 |
+
+The host disturbed most runs, but the move was slower in each pair, and the best runs differ by 1.9 times. In those, latest reads had a p99 of 1.2 ms during the move, against 2.8.
+That is by design, and no fix's cost: `ARCHIVE HISTORY` now keeps to a quarter of the cores while clients read by key.

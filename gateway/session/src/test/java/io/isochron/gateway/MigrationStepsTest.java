@@ -92,6 +92,15 @@ class MigrationStepsTest extends GatewayTest {
   }
 
   @Test
+  void aDeltaThatPurgedItsStagingTableIsReverted() throws SQLException {
+    one.run("CREATE TABLE #_staging AS SELECT 3 AS id, 'c' AS name, 30 AS n");
+    long load =
+        one.commit("BEGIN; INSERT INTO # TABLE #_staging; DROP TABLE #_staging PURGE; COMMIT");
+    one.run("REVERT DELTA " + load);
+    assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");
+  }
+
+  @Test
   void aMoveOfRowsBehindAViewOfTheOldNameIsNotReverted() throws SQLException {
     long move =
         one.commit(
@@ -101,7 +110,6 @@ class MigrationStepsTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void norIsAMoveOfValuesIntoAnotherColumn() throws SQLException {
     long move =
         one.commit(

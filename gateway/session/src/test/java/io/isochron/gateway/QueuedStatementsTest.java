@@ -65,6 +65,14 @@ class QueuedStatementsTest extends GatewayTest {
   }
 
   @Test
+  void aRevertFollowsItsTableToAnotherName() throws Exception {
+    long change = one.commit("UPDATE # SET n = 0");
+    assertThat(behind(SWAP, "REVERT DELTA " + change)).isEmpty();
+    assertThat(one.run(OLD_ROWS)).isEqualTo(ROWS);
+    assertThat(one.rows()).isEqualTo("3,c,30");
+  }
+
+  @Test
   void aDropSparesATableThatHasBeenRenamed() throws Exception {
     assertThat(behind(RENAME, "DROP TABLE IF EXISTS # PURGE")).isEqualTo("0");
     assertThat(one.run(OLD_ROWS)).isEqualTo(ROWS);

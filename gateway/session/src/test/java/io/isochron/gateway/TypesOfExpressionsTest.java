@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks, defaults and the conditions of indexes follow the enums that they name. */
 class TypesOfExpressionsTest extends GatewayTest {
@@ -48,7 +47,6 @@ class TypesOfExpressionsTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aColumnCannotGetATypeThatAnIndexsConditionCannotRead() throws SQLException {
     one.run("CREATE INDEX ON # (name) WHERE n = 1");
     one.refuses(SqlState.UNDEFINED_FUNCTION, "BEGIN; ALTER TABLE # ALTER n TYPE TEXT");

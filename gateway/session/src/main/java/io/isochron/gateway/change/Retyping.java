@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Index;
 import io.isochron.catalog.state.Reference;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.ColumnIds;
@@ -15,6 +16,7 @@ import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.KeyCodec;
 import io.isochron.core.schema.Schema;
+import io.isochron.core.schema.StoredExpression;
 import io.isochron.core.schema.Widening;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
@@ -232,11 +234,7 @@ final class Retyping {
         continue;
       }
       if (constraint instanceof Constraint.Check check && !check.validated()) {
-        var _ =
-            StoredExpressions.condition(
-                check.condition(),
-                Expressions.types(
-                    Expressions.columns(table.schema(), check.condition().columns().values())));
+        requireReadable(check.condition());
       } else if (constraint instanceof Constraint.ForeignKey key) {
         validate(table, key, onlyConditions);
       } else if (!onlyConditions
@@ -245,11 +243,21 @@ final class Retyping {
         Validation.require(session, table.id(), constraint);
       }
     }
+    for (Index index : table.indexes()) {
+      if (index.where() != null && index.where().columns().containsValue(column.id())) {
+        requireReadable(index.where());
+      }
+    }
     for (Reference reference : Reference.to(table.id(), held.state().tables().values())) {
       if (reference.key().parentColumns().contains(column.id())) {
         validateChild(reference, onlyConditions, column);
       }
     }
+  }
+
+  private void requireReadable(StoredExpression condition) {
+    List<Column> read = Expressions.columns(held.schema(), condition.columns().values());
+    var _ = StoredExpressions.condition(condition, Expressions.types(read));
   }
 
   /** A child's trailing blanks begin to count when its parent is no longer a CHAR. */

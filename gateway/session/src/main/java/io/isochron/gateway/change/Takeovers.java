@@ -59,7 +59,7 @@ record Takeovers(SessionState session, CatalogState state, DeltaRecord write) {
   }
 
   /** Only the events remember a table that has been purged. */
-  private boolean eventsFree(String name) {
+  boolean eventsFree(String name) {
     for (long after = lastEarlierEvent(); after < state.audit().lastEvent(); ) {
       for (EventRecord event : eventsAfter(after)) {
         if (event.happenedAt().isAfter(write.committedAt())

@@ -37,6 +37,7 @@ import io.isochron.sql.statement.Statement;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -165,19 +166,20 @@ public final class Undo {
     // A delta that also defined tables may have dropped some, and created those that it filled.
     List<Table> tables =
         write.tables().stream()
-            .filter(name -> !Namespace.isTemporary(name) && !wasDroppedBy(name, delta))
+            .filter(name -> !Namespace.isTemporary(name) && !wasDroppedBy(name, write))
             .map(name -> stillLiving(name, delta))
             .toList();
     tables.forEach(table -> table.requireEveryDeltaFrom(state.gaps().before(delta, 1)));
     return tables;
   }
 
-  private boolean wasDroppedBy(String name, long delta) {
+  private boolean wasDroppedBy(String name, DeltaRecord write) {
+    long delta = write.delta();
     return state.table(name, delta).isEmpty()
         && state
             .table(name, state.gaps().before(delta, 1))
-            .filter(it -> it.droppedAt() == delta)
-            .isPresent();
+            .map(it -> it.droppedAt() == delta)
+            .orElseGet(() -> new Takeovers(session, state, write).eventsFree(name));
   }
 
   private void requireRights(Table table) {
@@ -213,8 +215,16 @@ public final class Undo {
   /** The rows that a table's name had before the delta must be its own, or they would be lost. */
   private void stageRevert(Table table, DeltaRecord write) {
     long before = state.gaps().before(write.delta(), 1);
-    if (stage(table, before, write.delta()) > 0
-        && new Takeovers(session, state, write).include(table)) {
+    if (stage(table, before, write.delta()) == 0) {
+      return;
+    }
+    Takeovers takeovers = new Takeovers(session, state, write);
+    Optional<Column> column = takeovers.columnOf(table);
+    if (column.isPresent()) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "delta %d gave \"%s\" the column \"%s\" and dropped another, so reverting it would leave the values of neither; write the earlier rows with UPSERT ... SELECT ... FOR SYSTEM_TIME AS OF DELTA %d"
+              .formatted(write.delta(), table.name(), column.get().name(), before));
+    } else if (takeovers.include(table)) {
       throw SqlState.UNDEFINED_TABLE.error(
           "delta %d put another table in the place of \"%s\", so it cannot be reverted; copy the earlier rows with INSERT ... SELECT ... FOR SYSTEM_TIME AS OF DELTA %d"
               .formatted(write.delta(), table.nameAt(write.delta()), before));
@@ -251,7 +261,13 @@ public final class Undo {
 
   /** Takes a table, and returns how many rows the changes are to. */
   private long write(Table table, Consumer<TableWriter> changes) {
-    TableWriter writer = new TableWriter(session, SearchPath.qualified(state, table.name()), state);
+    // It may have been renamed while this waited for it.
+    CatalogState known = session.definitions().known().state();
+    Table now = known.tables().get(table.id());
+    TableWriter writer =
+        now == null || now.droppedAt() != 0 || now.name().equals(table.name())
+            ? new TableWriter(session, SearchPath.qualified(state, table.name()), state)
+            : new TableWriter(session, SearchPath.qualified(known, now.name()), known);
     try {
       changes.accept(writer);
       // The old rows are to come back as they were, so no foreign key takes its action.
