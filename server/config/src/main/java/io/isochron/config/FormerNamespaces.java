@@ -38,9 +38,13 @@ public record FormerNamespaces(ConfigFile file) {
     }
   }
 
+  public boolean areNoted() {
+    return Files.exists(root());
+  }
+
   /** Drops the rows and views in each of them, unless another copy of the cluster may use it. */
   public void clear() {
-    for (String name : Files.exists(root()) ? disk(root()).list() : List.<String>of()) {
+    for (String name : areNoted() ? disk(root()).list() : List.<String>of()) {
       Path kept = root().resolve(name);
       if (Files.exists(kept.resolve(SERVER))) {
         String[] node = TextFiles.read(kept.resolve(SERVER)).split("\n", 3);

@@ -138,6 +138,7 @@ class KilledCommandsTest extends OnTwoSites {
             exists(site, "forming"),
             hasCatalog(site)),
         Run.builder(site, ".", "standby", "--from", cluster.folder().toString()));
+    assertThat(standby.standbyWatcher().primary()).isPresent();
     long last = write();
     assertThat(follow(cluster, standby).succeeded())
         .endsWith("delta " + last)

@@ -79,10 +79,9 @@ final class StandbyCommand implements Runnable {
       watcher().ifPresent(StandbyWatcher::stop);
       try (var _ = cluster.excludeOtherRestores()) {
         local().ifPresent(LocalCluster::settleRestore);
-        if (!isFormed() || !attach(standby, config, limit)) {
+        if (!isFormed() || !attach(standby, source, config, limit)) {
           seed(standby, source, config, limit);
         }
-        watcher().ifPresent(it -> it.setPrimary(source));
       } finally {
         watcher().filter(_ -> isFormed()).ifPresent(StandbyWatcher::start);
       }
@@ -146,7 +145,12 @@ final class StandbyCommand implements Runnable {
           deleteLeftovers(cluster.target.file());
         }
       }
-      new FormerNamespaces(cluster.target.file()).clear();
+      FormerNamespaces namespaces = new FormerNamespaces(cluster.target.file());
+      if (namespaces.areNoted()) {
+        try (var _ = cluster.excludeOtherRestores()) {
+          namespaces.clear();
+        }
+      }
       return;
     }
     try (Operator primary = new Operator(source, ClusterCommand::tell);
@@ -187,7 +191,7 @@ final class StandbyCommand implements Runnable {
   }
 
   /** Returns false if the cluster cannot follow from where it is. */
-  private boolean attach(Standby standby, ClusterConfig config, Duration limit) {
+  private boolean attach(Standby standby, ConfigFile source, ClusterConfig config, Duration limit) {
     ConfigFile own = cluster.target.file();
     Path folder = cluster.target.folder;
     if (!config.equals(own.read())) {
@@ -202,6 +206,9 @@ final class StandbyCommand implements Runnable {
       if (folder != null) {
         // Only now, since a former primary takes writes until it is fenced.
         LocalCluster.open(folder).telling(ClusterCommand::tell).up();
+      }
+      if (outcome == Standby.Outcome.FOLLOWS) {
+        watcher().ifPresent(it -> it.setPrimary(source));
       }
       if (outcome == Standby.Outcome.FOLLOWS && standby.awaitCaughtUp(operator, limit)) {
         tidy(own);
@@ -266,6 +273,7 @@ final class StandbyCommand implements Runnable {
                 state -> standby.firstState(state, taken));
         if (local != null) {
           clear(local, source);
+          local.standbyWatcher().setPrimary(source);
         }
         new FormerColdFiles(own).note(restore.clusterId());
         System.out.println("starting from " + restore.describe());
