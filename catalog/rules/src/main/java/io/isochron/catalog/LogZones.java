@@ -41,7 +41,7 @@ public record LogZones(List<Node> members, List<Node> spares) {
 
   /** While a member and a spare change places, both are marked as spares, and either may vote. */
   public LogZones withSparesThat(Predicate<Node> vote) {
-    if (spares.isEmpty() || spares.getFirst().zone().isEmpty()) {
+    if (spares.isEmpty() || !areNamed() && spares.stream().allMatch(it -> it.zone().isEmpty())) {
       return this;
     }
     List<Node> all = new ArrayList<>(members);

@@ -81,7 +81,19 @@ final class LogDamage {
     }
     // A crash cuts the last record short, and that one was never acknowledged.
     Extent last = extentAt(intactEnd);
-    return last != null && last.end > used ? reach : new Position(reach.term(), reach.index() + 1);
+    return last != null && last.end > used
+        ? reach
+        : new Position(reach.term(), reach.index() + 1 + recordsAfter(last, used));
+  }
+
+  /** How many whole records follow a damaged one, as far as their lengths still show. */
+  private int recordsAfter(@Nullable Extent damaged, int used) {
+    int count = 0;
+    Extent next = damaged == null ? null : extentAt((int) damaged.end);
+    for (; next != null && next.end <= used && bytes[next.entryStart] == TERM_TAG; count++) {
+      next = extentAt((int) next.end);
+    }
+    return count;
   }
 
   private @Nullable Extent extentAt(int start) {

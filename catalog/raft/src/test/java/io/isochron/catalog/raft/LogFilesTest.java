@@ -1,5 +1,6 @@
 package io.isochron.catalog.raft;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -96,6 +97,16 @@ class LogFilesTest {
         assertThat(lostThrough(folder)).as("damaged at byte %d", at).isEqualTo(new Position(2, 4));
       }
     }
+  }
+
+  @Test
+  void eachOfSeveralDamagedRecordsAtTheEndCounts(@TempDir Path folder) throws IOException {
+    LogFiles.write(folder, image(List.of(entry(2), entry(3), entry(4))));
+    Path file = folder.resolve("log_inprogress_2");
+    Files.writeString(
+        file, Files.readString(file, ISO_8859_1).replace("entry", "sorry"), ISO_8859_1);
+
+    assertThat(lostThrough(folder).index()).isEqualTo(4);
   }
 
   private static Position lostThrough(Path folder) {

@@ -157,6 +157,18 @@ class SparesTest {
         .isTrue();
   }
 
+  @Test
+  void soItDoesBesideASpareThatHasNoZone() {
+    Node leaving = in("b", "b1").asSpare(true);
+    LogZones marked =
+        new LogZones(
+            List.of(in("a", "a1"), in("a", "a2")), List.of(in("", "a0").asSpare(true), leaving));
+
+    assertThat(
+            marked.withSparesThat(leaving::equals).areEnough(holder -> holder.zone().equals("a")))
+        .isFalse();
+  }
+
   private static Node in(String zone, String name) {
     return Node.of(name, Node.CATALOG, name, name).inZone(zone);
   }

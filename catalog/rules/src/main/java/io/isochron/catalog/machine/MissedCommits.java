@@ -41,7 +41,19 @@ final class MissedCommits {
     }
     draft.beginStretch(empty, false);
     draft.refuseKeepingChanges(refusal);
-    Step step = Clocks.note(state, empty, draft.finish());
+    return decidedAt(Clocks.note(state, empty, draft.finish()), verdict);
+  }
+
+  /**
+   * A refusal may follow from that of an earlier commit, and not hold in a log without the verdict.
+   */
+  static Step withoutDelta(Step step, Entry entry, long verdict) {
+    return step.outcome().refusal() == null || Bookkeeping.includes(entry.request())
+        ? step
+        : decidedAt(step, verdict);
+  }
+
+  private static Step decidedAt(Step step, long verdict) {
     return new Step(step.state(), step.outcome().decidedAt(verdict), step.deltas(), step.events());
   }
 }

@@ -15,8 +15,11 @@ public final class Rules {
   /** A refusal returns the state that it was given, unless it also rolls a write back. */
   public static Step apply(CatalogState state, long index, Entry entry, Labels labels) {
     Step step = Clocks.note(state, entry, step(state, index, entry, labels));
-    if (!step.deltas().isEmpty() && entry.zone() instanceof SecondZone.Missed(long verdict)) {
-      step = MissedCommits.refuse(state, index, entry, verdict);
+    if (entry.zone() instanceof SecondZone.Missed(long verdict)) {
+      step =
+          step.deltas().isEmpty()
+              ? MissedCommits.withoutDelta(step, entry, verdict)
+              : MissedCommits.refuse(state, index, entry, verdict);
     }
     ClusterVersion.adopt(step.state());
     return step;
