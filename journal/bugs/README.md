@@ -12,6 +12,4 @@ Files whose names begin with a number or with `new-` mostly date from [format 2]
 
 ## Leads that nobody has tried
 
-- `RangeServer`, `LateWitness`, `LostDeltas` and many rebuilds' scans at once hold long rows that no budget counts.
-- An apply checks a server's token only before and after. A snapshot's install may drop a queued purge of the log.
-- On nodes of 400 MB, a lone `SYSTEM_TIME ALL` over long rows gets 53200.
+- An apply checks a server's token only before and after.

@@ -9,6 +9,4 @@ Copies also compare themselves with unwitnessed cold files one at a time; that w
 
 **Test.** `LookupMemoryTest`, seen to fail. The forty clients then ended no node.
 
-**Still open.** A list of keys is fetched in steps that follow the rows so far, so long rows after short ones are all held at once (`LargeRowsTest`).
-
 **Cost.** A heap under 4 GB on 32 cores has fewer lookups waiting for disks or servers at once. Not measured.

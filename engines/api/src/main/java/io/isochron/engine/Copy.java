@@ -3,6 +3,7 @@ package io.isochron.engine;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.FoundRows;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.schema.IndexKey;
 import io.isochron.core.schema.Schema;
@@ -76,7 +77,10 @@ public interface Copy extends AutoCloseable {
     }
   }
 
-  /** For each key, its version valid at {@code delta}, or {@link StoredRow#ABSENT}. */
+  /**
+   * For each key, its version valid at {@code delta}, or {@link StoredRow#ABSENT}. If those would
+   * take much over {@link FoundRows#MOST_BYTES}, it answers only the first keys, and at least one.
+   */
   List<StoredRow> lookup(long delta, BytesVector keys);
 
   /**

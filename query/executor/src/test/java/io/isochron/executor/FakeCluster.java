@@ -53,6 +53,7 @@ final class FakeCluster implements QueryContext {
   long memoryLimit = 1 << 28;
   int checksUntilCancelled = Integer.MAX_VALUE;
   long programBytes;
+  int mostBatchRows = 100;
   MemoryBudget nodeMemory = new MemoryBudget(Long.MAX_VALUE);
   Runnable nodeCheck = () -> {};
   ZoneId zone = ZoneOffset.UTC;
@@ -129,7 +130,7 @@ final class FakeCluster implements QueryContext {
     long first =
         switch (ref.period()) {
           case HISTORY -> 0;
-          case CHANGES -> arguments[0];
+          case CHANGES, EACH_CHANGE -> arguments[0];
           default -> last;
         };
     return new Open(first, last);
@@ -175,6 +176,7 @@ final class FakeCluster implements QueryContext {
       openCursors.incrementAndGet();
       return new PageCursor() {
         private PageCursor copy = start(scan);
+        private Scan rest = scan;
 
         private PageCursor start(Scan part) {
           return new ShardFragments()
@@ -184,9 +186,12 @@ final class FakeCluster implements QueryContext {
         @Override
         public Page next() {
           Page page = copy.next();
+          if (page != null && page.lastKey() != null) {
+            rest = scan.within(scan.keys().after(page.lastKey()));
+          }
           if (page != null && scan.ordered() && random.nextInt(4) == 0) {
             copy.close();
-            copy = start(scan.within(scan.keys().after(page.lastKey())));
+            copy = start(rest);
           }
           return page;
         }
@@ -225,7 +230,9 @@ final class FakeCluster implements QueryContext {
     }
     List<Batch> batches = new ArrayList<>();
     for (int from = 0, to; from < rows.size(); from = to) {
-      to = Math.min(rows.size(), from + 1 + random.nextInt(random.nextBoolean() ? 3 : 100));
+      to =
+          Math.min(
+              rows.size(), from + 1 + random.nextInt(random.nextBoolean() ? 3 : mostBatchRows));
       batches.add(Batch.concat(rows.subList(from, to)));
     }
     return BatchCursor.of(batches);

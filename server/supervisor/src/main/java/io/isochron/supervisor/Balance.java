@@ -17,17 +17,18 @@ import java.util.stream.Stream;
 
 /**
  * Finds the moves that even out one engine's nodes. No move goes where there is no room, or brings
- * a shard's copies closer together, and each does one of three things, none of which a later one
- * can undo:
+ * a shard's copies closer together, and each does one of four things, none of which a later one can
+ * undo while the sizes stay:
  *
  * <ol>
- *   <li>It takes them further apart.
+ *   <li>It takes a shard from a node whose disk is nearly full.
+ *   <li>It takes its copies further apart.
  *   <li>It takes a shard from a node that has more than its share of that table, so that every
  *       table's reads and writes are spread.
  *   <li>It narrows a gap in bytes, within those shares.
  * </ol>
  *
- * <p>Where the second would bring the copies closer, other engines' copies may move along with it.
+ * <p>Where the third would bring the copies closer, other engines' copies may move along with it.
  */
 final class Balance {
   /** A move must narrow a gap by one part in this many of the mean, or merges would cause moves. */
@@ -46,6 +47,7 @@ final class Balance {
 
   /** What a pass looks for. */
   private enum Aim {
+    RELIEF,
     SHARES,
     CHAINS,
     GAPS
@@ -79,6 +81,7 @@ final class Balance {
     shards.sort(Comparator.comparingLong(it -> -loads.weight(it.table.id(), engine)));
     // Gaps wait for the rest, which may close them. Otherwise shards would move twice.
     return Stream.of(Aim.values())
+        .filter(aim -> aim != Aim.RELIEF || nodes.stream().anyMatch(room::isOverfull))
         .map(aim -> plan(shards, most, aim))
         .filter(moves -> !moves.isEmpty())
         .findFirst()
@@ -130,9 +133,12 @@ final class Balance {
       for (Node from : holders) {
         if (from.role().equals(engine) && placement.isUsable(from)) {
           Stream<List<Shift>> options =
-              aim == Aim.CHAINS
-                  ? chains(holders, from)
-                  : receivers(holders, from).map(to -> List.of(new Shift(from, to)));
+              switch (aim) {
+                case RELIEF -> relievers(holders, from).map(to -> List.of(new Shift(from, to)));
+                case CHAINS -> chains(holders, from);
+                case SHARES, GAPS ->
+                    receivers(holders, from).map(to -> List.of(new Shift(from, to)));
+              };
           Optional<List<Shift>> chosen = options.filter(it -> isPossible(shard, it)).findFirst();
           if (chosen.isPresent()) {
             return chosen.map(it -> begin(shard, it));
@@ -140,6 +146,17 @@ final class Balance {
         }
       }
       return Optional.empty();
+    }
+
+    /** A copy that keeps up is worth more than even shares, or than a fourth machine. */
+    private Stream<Node> relievers(List<Node> holders, Node from) {
+      if (!room.isOverfull(from)) {
+        return Stream.empty();
+      }
+      Separation now = Separation.of(holders);
+      return Stream.concat(belowShare.stream(), ready.stream())
+          .filter(to -> !holders.contains(to))
+          .filter(to -> Separation.of(replaced(holders, from, to)).compareTo(now) >= 0);
     }
 
     private Stream<List<Shift>> chains(List<Node> holders, Node from) {
@@ -245,6 +262,7 @@ final class Balance {
     for (Shift shift : shifts) {
       loads.remove(shift.from, table);
       loads.add(shift.to, table);
+      room.release(shift.from, shard.id());
       room.take(shift.to, shard.id());
       pace.begin(shift.to, loads.weight(table, shift.to.role()));
     }

@@ -67,6 +67,7 @@ final class Plan {
   private final List<Placed> shards = new ArrayList<>();
   private final List<Command.Move> moves = new ArrayList<>();
   private final List<Balance.Settled> settled = new ArrayList<>();
+  private final Map<CopyId, List<Node>> keepers = new HashMap<>();
   private boolean waiting;
 
   Plan(
@@ -96,6 +97,7 @@ final class Plan {
   private void count(Placed shard) {
     int table = shard.table.id();
     List<Node> kept = placement.kept(shard.table.copies(), shard.names());
+    keepers.put(shard.id(), kept);
     kept.forEach(node -> loads.add(node, table));
     Node newest = shard.holders.getLast();
     if (kept.size() < shard.holders.size() && kept.contains(newest)) {
@@ -134,6 +136,12 @@ final class Plan {
 
   /** Then plans the moves that even the nodes out. */
   void balance() {
+    toBalance.stream()
+        .flatMap(engine -> placement.usable(engine).stream())
+        .filter(room::isOverfull)
+        .forEach(
+            node ->
+                room.releaseUnless(node, id -> keepers.getOrDefault(id, List.of()).contains(node)));
     for (String engine : toBalance) {
       waiting |=
           placement.usable(engine).stream().anyMatch(it -> it.up() && !paces.moving.hasRoom(it));

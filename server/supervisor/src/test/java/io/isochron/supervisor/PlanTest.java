@@ -297,6 +297,24 @@ class PlanTest {
   }
 
   @Test
+  void aMachineThatFillsGivesUpOnlyWhatItMust() {
+    play(
+        model -> {
+          for (int machine = 0; machine < 4; machine++) {
+            model.addMachine(machine, 1);
+          }
+          model.create(ENGINES, 100 * MB);
+          model.settle(UNLIMITED);
+          model.diskBytes.put("m1", 5050 * MB);
+
+          model.settle(10 * MB);
+
+          assertThat(model.bytesOn("m1")).isEqualTo(5000 * MB);
+          assertThat(model.holders()).allMatch(it -> Separation.of(it).machines() == 3);
+        });
+  }
+
+  @Test
   void copiesThatFitNowhereStayWithTheLostMachine() {
     play(
         model -> {

@@ -7,6 +7,7 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.FoundRows;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
@@ -182,33 +183,42 @@ public final class ColdReader {
    * @param keys ascending
    * @param rows gets each version that is found, at its key's place; places with one are passed
    *     over
+   * @return false if it gave up, since there are several keys and their rows are too large
    */
-  public void lookUp(List<ColdFile> files, long delta, BytesVector keys, StoredRow[] rows) {
+  public boolean lookUp(List<ColdFile> files, long delta, BytesVector keys, StoredRow[] rows) {
+    long bytes = StoredRow.bytesOf(List.of(rows));
     for (ColdFile file : files) {
       if (file.firstFrom() <= delta
           && wanted(keys, rows, file.firstKey(), file.lastKey()).length > 0) {
         GroupReader reader = open(file);
         for (FileIndex.Group group : reader.groups()) {
           if (group.firstFrom() <= delta && group.lastTo() > delta) {
-            lookUp(reader, group, delta, keys, rows);
+            bytes += lookUp(reader, group, delta, keys, rows);
+          }
+          if (bytes > FoundRows.MOST_BYTES && rows.length > 1) {
+            return false;
           }
         }
       }
     }
+    return true;
   }
 
-  private static void lookUp(
+  /** Returns the size of the rows that it found. It stops once several are too large. */
+  private static long lookUp(
       GroupReader reader, FileIndex.Group group, long delta, BytesVector keys, StoredRow[] rows) {
     int[] wanted = wanted(keys, rows, group.firstKey(), group.lastKey());
     if (wanted.length == 0) {
-      return;
+      return 0;
     }
     Batch lives = reader.read(group, LIVES, 0);
     BytesVector stored = lives.keys();
     LongVector from = lives.longs(ColumnIds.SYS_FROM);
     LongVector to = lives.longs(ColumnIds.SYS_TO);
     Batch values = null;
-    for (int place : wanted) {
+    long bytes = 0;
+    for (int i = 0; i < wanted.length && bytes <= FoundRows.MOST_BYTES; i++) {
+      int place = wanted[i];
       byte[] key = keys.get(place);
       for (int row = stored.lowerBound(key);
           row < stored.size() && stored.compare(row, key) == 0;
@@ -222,8 +232,10 @@ public final class ColdReader {
           values = values != null ? values : reader.read(group, reader.valueIds(), 0);
           rows[place] = StoredRow.of(from.get(row), values, row);
         }
+        bytes += rows[place].values().length;
       }
     }
+    return bytes;
   }
 
   /** The places of the keys from {@code first} to {@code last} that have no row yet. */

@@ -14,9 +14,6 @@ class FullNodeTest {
   private static final List<String> KEYS = Scene.keys(1000);
 
   @Test
-  @ExpectedToFail(
-      value = "no shard moves off a node that fills",
-      withExceptions = AssertionError.class)
   void aShardMovesOffANodeWhoseDiskIsFull() {
     List<String> holders = new ArrayList<>();
     Scene.play(

@@ -29,7 +29,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeRowsTest {
   private static final int ROW_BYTES = 1_000_000;
@@ -125,9 +124,6 @@ class LargeRowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an engine is asked for as many keys as the rows so far suggest, and gives them all",
-      withExceptions = AssertionError.class)
   void longRowsThatFollowShortOnesInAListOfKeysAreNotAllHeldAtOnce() {
     List<Long> held = new ArrayList<>();
     Scene.play(
@@ -146,8 +142,12 @@ class LargeRowsTest {
 
           ReadOptions options = new ReadOptions("row", Scene.WAIT);
           Hold memory = MemoryBudget.unlimited().hold("rows");
-          Futures.join(
-              scene.reads.lookup(scene.table(), delta, Rows.keys(keys), options, memory, _ -> {}));
+          assertThat(
+                  Futures.join(
+                      scene.reads.lookup(
+                          scene.table(), delta, Rows.keys(keys), options, memory, _ -> {})))
+              .hasSize(55)
+              .allMatch(StoredRow::exists);
         });
     assertThat(Collections.max(held)).isLessThan(2L * ReadCalls.Lookup.MOST_BYTES);
   }

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many lookups of long rows at once, on nodes of 400 MB. */
 class LookupMemoryTest extends OnCluster {
@@ -71,9 +70,6 @@ class LookupMemoryTest extends OnCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a scan holds all the versions of one key at once, and gets 53200",
-      withExceptions = SQLException.class)
   void theVersionsOfOneLongRowAreRead() throws SQLException {
     first.run("CREATE TABLE h (k int PRIMARY KEY, v text) WITH (shards = 1)");
     for (int n = 0; n < 10; n++) {

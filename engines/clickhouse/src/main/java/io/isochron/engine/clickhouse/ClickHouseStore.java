@@ -4,6 +4,7 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.FoundRows;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
@@ -253,21 +254,37 @@ final class ClickHouseStore implements Store {
   @Override
   public List<StoredRow> lookup(Mark needed, long delta, BytesVector keys) {
     List<StoredRow> rows = new ArrayList<>();
-    while (rows.size() < keys.size()) {
-      StringBuilder among = new StringBuilder();
-      int end = rows.size();
-      while (end < keys.size() && among.length() < MOST_KEY_TEXT) {
-        among.append(among.isEmpty() ? "" : ",").append(Sql.literal(keys.get(end++)));
+    while (rows.size() < keys.size() && StoredRow.bytesOf(rows) <= FoundRows.MOST_BYTES) {
+      List<String> among = new ArrayList<>();
+      for (int text = 0; rows.size() + among.size() < keys.size() && text < MOST_KEY_TEXT; ) {
+        among.add(Sql.literal(keys.get(rows.size() + among.size())));
+        text += among.getLast().length() + 1;
       }
-      String condition = "sys_key IN (%s) AND sys_from <= %s".formatted(among, delta);
-      Table.Reading found =
-          table.read(head.layout(), new Selection(condition, true, ""), 0, Http.BRIEF);
+      while (among.size() > 1 && !fitInAReply(latest(among, delta))) {
+        among = among.subList(0, among.size() / 2);
+      }
+      Table.Reading found = table.read(head.layout(), latest(among, delta), 0, Http.BRIEF);
       found.head().mark().require(needed);
-      while (rows.size() < end) {
-        rows.add(rowOf(keys.get(rows.size()), found.changes()));
-      }
+      among.forEach(_ -> rows.add(rowOf(keys.get(rows.size()), found.changes())));
     }
     return rows;
+  }
+
+  private static Selection latest(List<String> keys, long delta) {
+    String condition =
+        "sys_key IN (%s) AND sys_from <= %s".formatted(String.join(",", keys), delta);
+    return new Selection(condition, true, "");
+  }
+
+  private boolean fitInAReply(Selection rows) {
+    if (head.bytes() <= Batch.BYTES) {
+      return true;
+    }
+    String sql =
+        "SELECT toInt64(sum(size)) FROM (SELECT max(%s) AS size FROM %s WHERE %s GROUP BY sys_key)"
+            .formatted(Pages.sizeOf(head.layout()), table.name(), rows.condition());
+    LongVector sum = (LongVector) table.http().query(sql, List.of(WireType.INT64), Http.BRIEF)[0];
+    return sum.size() == 0 || sum.get(0) <= Batch.BYTES;
   }
 
   private static StoredRow rowOf(byte[] key, Batch latest) {

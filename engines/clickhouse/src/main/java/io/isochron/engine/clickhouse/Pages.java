@@ -109,19 +109,22 @@ final class Pages implements BatchCursor {
     return changes.slice(0, last);
   }
 
+  /** An expression for about what a change takes. */
+  static String sizeOf(Layout wanted) {
+    return wanted.values().stream()
+            .filter(field -> WireType.of(field.type()).form() == WireType.Form.STRING)
+            .map(field -> " + ifNull(length(%s), 0)".formatted(Table.value(field).name()))
+            .collect(Collectors.joining("", "length(sys_key) + length(sys_rest)", " + "))
+        + Long.BYTES * (4 + wanted.values().size());
+  }
+
   private Deque<Place> chooseEnds() {
-    String size =
-        wanted.values().stream()
-                .filter(field -> WireType.of(field.type()).form() == WireType.Form.STRING)
-                .map(field -> " + ifNull(length(%s), 0)".formatted(Table.value(field).name()))
-                .collect(Collectors.joining("", "length(sys_key) + length(sys_rest)", " + "))
-            + Long.BYTES * (4 + wanted.values().size());
     String sql =
         """
         SELECT sys_key, sys_from, toInt64(%s) AS size FROM %s
         WHERE %s AND cityHash64(sys_key, sys_from) %% %s < size ORDER BY sys_key, sys_from
         """
-            .formatted(size, table.name(), selection.condition(), SAMPLE_BYTES);
+            .formatted(sizeOf(wanted), table.name(), selection.condition(), SAMPLE_BYTES);
     Vector[] sample =
         table
             .http()

@@ -3,13 +3,15 @@ package io.isochron.engine.columns;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.FoundRows;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Some keys being looked up at one delta. One thread. */
@@ -24,15 +26,16 @@ public final class Lookup {
   private final long delta;
   private final Function<Run, int[]> columns;
   private final KeyProbe probe = new KeyProbe();
-  private final StoredRow[] answers;
+  private final int size;
+  private final FoundRows answers;
 
   /** {@code columns} says which to read of a run. */
   Lookup(long delta, BytesVector keys, Function<Run, int[]> columns) {
     this.columns = columns;
     this.delta = delta;
     probe.begin(keys);
-    answers = new StoredRow[keys.size()];
-    Arrays.fill(answers, StoredRow.ABSENT);
+    size = keys.size();
+    answers = new FoundRows(size);
   }
 
   public long delta() {
@@ -40,7 +43,7 @@ public final class Lookup {
   }
 
   public int size() {
-    return answers.length;
+    return size;
   }
 
   /** Seeks the unanswered keys in a run. Each chunk that has any gets a judge, by its index. */
@@ -61,23 +64,32 @@ public final class Lookup {
           for (int i = 0; i < count; i++) {
             keys[kept] = keys[i];
             rows[kept] = judge.answer(keys[i], rows[i]);
-            kept += rows[kept] < 0 ? 0 : 1;
+            kept += rows[kept] < 0 || !answers.wants(keys[kept]) ? 0 : 1;
           }
           if (kept > 0) {
-            answer(keys, chunk.select(columns.apply(run), rows, kept));
+            answer(chunk, columns.apply(run), keys, rows, kept);
           }
         });
   }
 
-  private void answer(int[] keys, Batch versions) {
+  /** Equal keys are neighbours, and share one copy of their row. */
+  private void answer(ColumnChunk chunk, int[] ids, int[] keys, int[] rows, int count) {
+    IntPredicate isNew = i -> i == 0 || rows[i] != rows[i - 1];
+    int[] distinct = IntStream.range(0, count).filter(isNew).map(i -> rows[i]).toArray();
+    Batch versions = chunk.select(ids, distinct, distinct.length);
     LongVector sysFrom = versions.longs(ColumnIds.SYS_FROM);
-    for (int row = 0; row < versions.rows(); row++) {
-      answers[keys[row]] = StoredRow.of(sysFrom.get(row), versions, row);
-      probe.settle(keys[row]);
+    StoredRow found = StoredRow.ABSENT;
+    for (int i = 0, row = 0; i < count; i++) {
+      if (isNew.test(i)) {
+        found = StoredRow.of(sysFrom.get(row), versions, row);
+        row++;
+      }
+      answers.set(keys[i], found);
+      probe.settle(keys[i]);
     }
   }
 
   List<StoredRow> answers() {
-    return List.of(answers);
+    return answers.rows();
   }
 }

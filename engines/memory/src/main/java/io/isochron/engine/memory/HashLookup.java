@@ -1,9 +1,9 @@
 package io.isochron.engine.memory;
 
 import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.FoundRows;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.Hash;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -23,11 +23,7 @@ final class HashLookup {
   }
 
   List<StoredRow> of(BytesVector keys) {
-    StoredRow[] rows = new StoredRow[keys.size()];
-    for (int i = 0; i < rows.length; i++) {
-      rows[i] = find(keys.get(i));
-    }
-    return Arrays.asList(rows);
+    return FoundRows.inTurn(keys.size(), key -> find(keys.get(key)));
   }
 
   StoredRow find(byte[] key) {

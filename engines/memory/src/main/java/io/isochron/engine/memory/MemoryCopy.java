@@ -3,6 +3,7 @@ package io.isochron.engine.memory;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.FoundRows;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.schema.Schema;
@@ -16,7 +17,6 @@ import io.isochron.engine.rows.RunCopy;
 import io.isochron.engine.rows.Runs;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,16 +141,15 @@ final class MemoryCopy implements Copy {
     if (found == null) {
       return runs.lookup(delta, keys);
     }
-    if (!rows.isWholeAt(delta)) {
-      int[] missing =
-          IntStream.range(0, found.size()).filter(row -> !found.get(row).exists()).toArray();
-      List<StoredRow> stored =
-          runs.lookup(delta, (BytesVector) keys.select(missing, missing.length));
-      for (int i = 0; i < missing.length; i++) {
-        found.set(missing[i], stored.get(i));
-      }
+    if (rows.isWholeAt(delta)) {
+      return found;
     }
-    return found;
+    return FoundRows.inTurn(
+        found.size(),
+        key ->
+            found.get(key).exists()
+                ? found.get(key)
+                : runs.lookup(delta, BytesVector.of(keys.get(key))).getFirst());
   }
 
   @Override

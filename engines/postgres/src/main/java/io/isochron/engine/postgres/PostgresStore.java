@@ -18,7 +18,6 @@ import io.isochron.engine.server.Layout;
 import io.isochron.engine.server.Mark;
 import io.isochron.engine.server.Store;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -252,19 +251,13 @@ final class PostgresStore implements Store {
   public List<StoredRow> lookup(Mark needed, long delta, BytesVector keys) {
     VersionQuery query =
         new VersionQuery(tables, writer, layout, Retyped.of(tables, layout), delta, delta);
-    TupleReader reader = new TupleReader(query.layout());
     String condition = Conditions.among(IndexKeys.of(keys));
-    sessions.read(session -> query.run(session, condition, reader::add)).require(needed);
-    Batch found = reader.finish();
-    List<StoredRow> rows = new ArrayList<>();
-    for (int i = 0; i < keys.size(); i++) {
-      int row = found.keys().lowerBound(keys.get(i));
-      rows.add(
-          row < found.rows() && found.keys().compare(row, keys, i) == 0
-              ? StoredRow.of(found.longs(ColumnIds.SYS_FROM).get(row), found, row)
-              : StoredRow.ABSENT);
-    }
-    return rows;
+    return sessions.read(
+        session -> {
+          FoundTuples found = new FoundTuples(query.layout(), keys);
+          query.run(session, condition, found::add).require(needed);
+          return found.finish();
+        });
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.isochron.engine.rows;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.FoundRows;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.engine.Scan;
 import io.isochron.engine.ValidityBounds;
@@ -80,12 +81,12 @@ public record Runs(List<Run> current, List<Run> history) {
 
   List<StoredRow> lookup(long delta, BytesVector keys) {
     Probe probe = new Probe(delta);
-    List<StoredRow> rows = new ArrayList<>(keys.size());
-    for (int row = 0; row < keys.size(); row++) {
-      probe.aimAt(keys.get(row));
-      rows.add(lookup(probe));
-    }
-    return rows;
+    return FoundRows.inTurn(
+        keys.size(),
+        key -> {
+          probe.aimAt(keys.get(key));
+          return lookup(probe);
+        });
   }
 
   private StoredRow lookup(Probe probe) {

@@ -4,6 +4,7 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.FoundRows;
 import io.isochron.core.batch.RowCodec;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.ByteSource;
@@ -75,7 +76,7 @@ record TarantoolStore(
   @Override
   public List<StoredRow> lookup(Mark needed, long delta, BytesVector keys) {
     List<StoredRow> rows = new ArrayList<>();
-    while (rows.size() < keys.size()) {
+    while (rows.size() < keys.size() && StoredRow.bytesOf(rows) <= FoundRows.MOST_BYTES) {
       List<byte[]> some =
           IntStream.range(rows.size(), Math.min(keys.size(), rows.size() + Requests.MOST_ROWS))
               .mapToObj(keys::get)

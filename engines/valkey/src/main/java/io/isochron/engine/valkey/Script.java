@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.FoundRows;
 import io.isochron.engine.server.Mark;
 import java.io.IOException;
 import java.io.InputStream;
@@ -57,9 +58,9 @@ record Script(
     return new CommandArguments(Command.EVAL).addObjects(SOURCE, 2, key, writerKey, name);
   }
 
-  /** For each key, its last member up to a delta, or an empty one. */
+  /** For each of the first keys, its last member up to a delta, or an empty one. */
   Reply last(long delta, BytesVector keys) {
-    CommandArguments request = request("last");
+    CommandArguments request = request("last").add(FoundRows.MOST_BYTES);
     for (int row = 0; row < keys.size(); row++) {
       request
           .add(bound(Members.at(keys.get(row), 0)))

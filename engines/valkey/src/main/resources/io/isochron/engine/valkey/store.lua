@@ -23,12 +23,17 @@ end
 
 local requests = {}
 
--- For each pair of bounds, the last member between them, or ''.
+-- For each pair of bounds, the last member between them, or '', until they pass a size.
 function requests.last()
   local found = head()
-  for i = 2, #ARGV, 2 do
+  local room = tonumber(ARGV[2])
+  for i = 3, #ARGV, 2 do
     local members = redis.call('ZRANGE', copy, ARGV[i + 1], ARGV[i], 'BYLEX', 'REV', 'LIMIT', 0, 1)
     found[#found + 1] = members[1] or ''
+    room = room - #found[#found]
+    if room < 0 then
+      break
+    end
   end
   return found
 end

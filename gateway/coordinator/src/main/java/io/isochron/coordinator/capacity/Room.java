@@ -7,6 +7,7 @@ import io.isochron.nodeapi.HealthCalls;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * How much more each engine node can take, as a plan for placing copies unfolds. A machine's nodes
@@ -24,6 +25,7 @@ public final class Room {
 
   private final SizeSurvey survey;
   private final Map<String, Double> diskClaimed = new HashMap<>();
+  private final Map<String, Long> diskFreed = new HashMap<>();
   private final Map<String, Double> memoryClaimed = new HashMap<>();
   private final Map<String, Double> memoryAByte = new HashMap<>();
 
@@ -57,6 +59,7 @@ public final class Room {
   private Room(Room other) {
     survey = other.survey;
     diskClaimed.putAll(other.diskClaimed);
+    diskFreed.putAll(other.diskFreed);
     memoryClaimed.putAll(other.memoryClaimed);
     memoryAByte.putAll(other.memoryAByte);
   }
@@ -74,6 +77,31 @@ public final class Room {
   /** The same, but the node may then serve some copies from disk. */
   public boolean fitsOnDisk(Node node, CopyId shard) {
     return survey.answerOf(node) != null && spareDisk(node) >= disk(node, shard);
+  }
+
+  /**
+   * Whether a node's disk is into its reserve, and would be even without the copies that are
+   * leaving it.
+   */
+  public boolean isOverfull(Node node) {
+    HealthCalls.Sizes answer = survey.answerOf(node);
+    return answer != null && answer.freeBytes() <= -diskFreed.getOrDefault(node.machine(), 0L);
+  }
+
+  /** Notes each copy that a node had at the survey, but is not to keep. */
+  public void releaseUnless(Node node, Predicate<CopyId> isKept) {
+    HealthCalls.Sizes answer = survey.answerOf(node);
+    if (answer != null) {
+      answer.bytes().keySet().stream().filter(isKept.negate()).forEach(it -> release(node, it));
+    }
+  }
+
+  /** Notes that a copy is leaving. That makes no room for another until it has gone. */
+  public void release(Node node, CopyId shard) {
+    HealthCalls.Sizes answer = survey.answerOf(node);
+    if (answer != null) {
+      diskFreed.merge(node.machine(), answer.bytes().getOrDefault(shard, 0L), Long::sum);
+    }
   }
 
   public void take(Node node, CopyId shard) {

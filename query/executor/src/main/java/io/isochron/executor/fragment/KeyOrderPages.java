@@ -25,22 +25,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyOrderPages implements PageCursor {
   private final BatchCursor batches;
-  private final BatchCursor whole;
+  private final WholeKeys whole;
   private final Function<Batch, Rows> reader;
   private final UnaryOperator<Rows> compute;
   private final Deque<Batch> halves = new ArrayDeque<>();
   private long left;
+
+  /** The rows given since the last page from which a scan can resume. */
+  private long pending;
 
   KeyOrderPages(
       BatchCursor batches,
       Function<Batch, Rows> reader,
       UnaryOperator<Rows> compute,
       long limit,
-      Memory memory) {
+      Memory memory,
+      boolean mayCutKeys) {
     this.batches = batches;
     this.reader = reader;
     this.compute = compute;
-    whole = new WholeKeys(batches, memory);
+    whole = new WholeKeys(batches, memory, mayCutKeys);
     left = limit;
   }
 
@@ -58,7 +62,7 @@ final class KeyOrderPages implements PageCursor {
           continue;
         }
         int count = (int) Math.min(left, rows.count());
-        Page page = new Page(Pages.encode(rows.slice(0, count), null), lastKey);
+        Page page = page(rows.slice(0, count), null, lastKey);
         left -= count;
         return page;
       } catch (IsochronException e) {
@@ -70,6 +74,13 @@ final class KeyOrderPages implements PageCursor {
       }
     }
     return null;
+  }
+
+  private Page page(Rows rows, @Nullable Failure failure, byte[] lastKey) {
+    boolean goesOn = halves.isEmpty() && whole.cutsKey();
+    byte[] bytes = Pages.encode(rows, failure, goesOn || pending > 0 ? pending : null);
+    pending = goesOn ? pending + rows.count() : 0;
+    return new Page(bytes, goesOn ? null : lastKey);
   }
 
   /** Puts a batch back as two, unless it has only one key. */
@@ -102,7 +113,7 @@ final class KeyOrderPages implements PageCursor {
     Batch all = Batch.concat(passed);
     left = failure == null ? left - all.rows() : 0;
     try {
-      return new Page(Pages.encode(new Rows(all.rows(), all.vectors()), failure), key);
+      return page(new Rows(all.rows(), all.vectors()), failure, key);
     } catch (IsochronException tooLarge) {
       left = 0;
       return new Page(Pages.encode(Failure.of(tooLarge, key)), key);

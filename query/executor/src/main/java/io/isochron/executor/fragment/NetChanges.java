@@ -9,6 +9,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.executor.rows.Selection;
 import io.isochron.executor.value.ValueOrder;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Folds the versions that began or ended between two deltas into the changes of each key. */
@@ -70,23 +71,51 @@ final class NetChanges {
    * is a delete. One that came and went, or ends with the values it began with, is left out.
    *
    * @param versions in order, whole, with the first and the last of each key
-   * @param eachDelta whether to compare each delta with the one before, which needs every version
    * @param oldIds the columns whose earlier values to add, each under its {@link #oldId}
    */
-  static Batch of(Batch versions, long after, boolean eachDelta, int[] oldIds) {
+  static Batch of(Batch versions, long after, int[] oldIds) {
     NetChanges changes = new NetChanges(versions);
     BytesVector keys = versions.keys();
     for (int first = 0, row = 0; row < versions.rows(); row++) {
       if (row + 1 == versions.rows() || keys.compare(row, keys, row + 1) != 0) {
-        if (eachDelta) {
-          changes.addEach(first, row, after);
-        } else {
-          changes.addNet(first, row, after);
-        }
+        changes.addNet(first, row, after);
         first = row + 1;
       }
     }
     return changes.toBatch(oldIds);
+  }
+
+  /** The same between each delta and the one before, for ordered versions that are cut anywhere. */
+  static BatchCursor ofEachDelta(BatchCursor versions, long after, int[] oldIds) {
+    BatchCursor each =
+        new BatchCursor() {
+          private @Nullable Batch ahead;
+
+          // The version that the first one ahead replaced, if any.
+          private @Nullable Batch replaced;
+
+          @Override
+          public @Nullable Batch next() {
+            Batch batch = ahead != null ? ahead : versions.next();
+            if (batch == null) {
+              return null;
+            }
+            ahead = versions.next();
+            int last = batch.rows() - 1;
+            boolean goesOn = ahead != null && isReplaced(batch, last, ahead, 0);
+            NetChanges changes =
+                new NetChanges(replaced == null ? batch : Batch.concat(List.of(replaced, batch)));
+            changes.addEach(replaced == null ? 0 : 1, goesOn, after);
+            replaced = goesOn ? batch.slice(last, last + 1) : null;
+            return changes.toBatch(oldIds);
+          }
+        };
+    return each.map(batch -> batch).onClose(versions::close);
+  }
+
+  private static boolean isReplaced(Batch batch, int row, Batch later, int by) {
+    return batch.longs(ColumnIds.SYS_TO).get(row) == later.longs(ColumnIds.SYS_FROM).get(by)
+        && batch.keys().compare(row, later.keys(), by) == 0;
   }
 
   /** Above every column's own id, and of the same kind. */
@@ -102,16 +131,15 @@ final class NetChanges {
         lives ? starts.get(last) : ends.get(last));
   }
 
-  private void addEach(int first, int last, long after) {
+  private void addEach(int first, boolean lastIsReplaced, long after) {
+    int last = versions.rows() - 1;
     for (int row = first; row <= last; row++) {
       if (starts.get(row) > after) {
-        add(
-            row > first && ends.get(row - 1) == starts.get(row) ? row - 1 : NONE,
-            row,
-            starts.get(row));
+        boolean replaces = row > 0 && isReplaced(versions, row - 1, versions, row);
+        add(replaces ? row - 1 : NONE, row, starts.get(row));
       }
       if (ends.get(row) != ColumnIds.CURRENT
-          && (row == last || ends.get(row) != starts.get(row + 1))) {
+          && !(row == last ? lastIsReplaced : isReplaced(versions, row, versions, row + 1))) {
         add(row, NONE, ends.get(row));
       }
     }

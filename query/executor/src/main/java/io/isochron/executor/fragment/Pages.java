@@ -21,8 +21,16 @@ public final class Pages {
 
   private static final Codec<Failure> FAILURE = Codec.versioned(Failure.class);
 
-  /** Some rows, and then perhaps the error of the next. */
-  record Content(Rows rows, @Nullable Failure failure) {}
+  private static final int FAILS = 1;
+  private static final int HAS_PLACE = 2;
+
+  /**
+   * Some rows, and then perhaps the error of the next.
+   *
+   * @param place if a key is cut, how many rows came before these since the last page with a last
+   *     key
+   */
+  record Content(Rows rows, @Nullable Failure failure, @Nullable Long place) {}
 
   private Pages() {}
 
@@ -31,13 +39,20 @@ public final class Pages {
   }
 
   static byte[] encode(Rows rows, @Nullable Failure failure) {
+    return encode(rows, failure, null);
+  }
+
+  static byte[] encode(Rows rows, @Nullable Failure failure, @Nullable Long place) {
     if (rows.byteSize() > MAX_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "one row, or the versions of one key, take more than %d MB; select shorter values or fewer versions"
               .formatted(MAX_BYTES >> 20));
     }
     ByteSink out = HEADER.begin((int) rows.byteSize() / 2);
-    out.writeByte(failure == null ? 0 : 1);
+    out.writeByte((failure == null ? 0 : FAILS) | (place == null ? 0 : HAS_PLACE));
+    if (place != null) {
+      out.writeUnsigned(place);
+    }
     if (failure != null) {
       FAILURE.write(failure, out);
     }
@@ -49,11 +64,10 @@ public final class Pages {
 
   static Content decode(byte[] bytes) {
     ByteSource in = HEADER.open(bytes);
-    Failure failure = in.readByte() == 0 ? null : FAILURE.read(in);
-    if (in.remaining() == 0) {
-      return new Content(new Rows(0), failure);
-    }
-    return new Content(unpack(in), failure);
+    int flags = in.readByte();
+    Long place = (flags & HAS_PLACE) == 0 ? null : in.readUnsigned();
+    Failure failure = (flags & FAILS) == 0 ? null : FAILURE.read(in);
+    return new Content(in.remaining() == 0 ? new Rows(0) : unpack(in), failure, place);
   }
 
   /** The rows of a packed {@link #toBatch}. */

@@ -13,6 +13,9 @@ public final class ShardRows implements RowCursor {
   private @Nullable Failure failure;
   private boolean closed;
 
+  /** The rows given since the last page with a last key. A scan that resumes repeats them. */
+  private long pending;
+
   /** Calls {@code check} before it waits for each page. */
   public ShardRows(PageCursor pages, Runnable check) {
     this.pages = pages;
@@ -29,11 +32,21 @@ public final class ShardRows implements RowCursor {
       }
       Pages.Content content = Pages.decode(page.bytes());
       failure = content.failure();
-      if (content.rows().count() > 0) {
-        return content.rows();
+      Rows rows = unseen(content, page.lastKey() == null && content.place() != null);
+      if (rows.count() > 0) {
+        return rows;
       }
     }
     return null;
+  }
+
+  private Rows unseen(Pages.Content content, boolean cutsKey) {
+    Rows rows = content.rows();
+    long place = content.place() == null ? 0 : content.place();
+    long end = place + rows.count();
+    int seen = Math.clamp(pending - place, 0, rows.count());
+    pending = cutsKey ? Math.max(pending, end) : Math.max(0, pending - end);
+    return seen == 0 ? rows : rows.slice(seen, rows.count());
   }
 
   /** Once the rows have ended, what cut them short. */

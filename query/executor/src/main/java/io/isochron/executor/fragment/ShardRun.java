@@ -3,6 +3,7 @@ package io.isochron.executor.fragment;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
@@ -64,16 +65,23 @@ final class ShardRun implements Scope {
       return atTheEnd();
     }
     Long after = program.changesAfter();
+    // Gateways of format 3 would take a repeated row for a new one.
+    boolean mayCutKeys = Format.written() >= 4;
+    if (after == null) {
+      return new KeyOrderPages(batches, reader, sieve, pass.limit(), memory, mayCutKeys);
+    }
+    int[] oldIds = program.layout().oldIds();
+    if (program.eachDelta()) {
+      BatchCursor changes = NetChanges.ofEachDelta(batches, after, oldIds);
+      return new KeyOrderPages(changes, reader, sieve, pass.limit(), memory, mayCutKeys);
+    }
     return new KeyOrderPages(
-        after == null || program.eachDelta() ? batches : NetChanges.withoutPassing(batches, after),
-        after == null
-            ? reader
-            : reader.compose(
-                batch ->
-                    NetChanges.of(batch, after, program.eachDelta(), program.layout().oldIds())),
+        NetChanges.withoutPassing(batches, after),
+        reader.compose(batch -> NetChanges.of(batch, after, oldIds)),
         sieve,
         pass.limit(),
-        memory);
+        memory,
+        false);
   }
 
   /** The work's columns for the rows of a batch that meet the conditions. */

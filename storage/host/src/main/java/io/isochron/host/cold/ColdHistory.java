@@ -53,7 +53,10 @@ public final class ColdHistory {
     this.reader = reader;
   }
 
-  /** For each key, its version valid at a delta, or {@link StoredRow#ABSENT}. */
+  /**
+   * For each of the first keys, as many as fit, its version valid at a delta, or {@link
+   * StoredRow#ABSENT}.
+   */
   public List<StoredRow> lookUp(CopyHandle handle, CopyId id, long delta, List<byte[]> keys) {
     long cut = handle.copy().historyFloor();
     if (delta >= cut) {
@@ -66,10 +69,14 @@ public final class ColdHistory {
     BytesVector wanted = vector(sorted);
     StoredRow[] rows = new StoredRow[keys.size()];
     Arrays.fill(rows, StoredRow.ABSENT);
+    List<byte[]> firstHalf = keys.subList(0, keys.size() / 2);
     List<ColdRange> ranges;
     if (snapshot == null) {
       ranges = history.rangesWithin(delta, cut);
       List<StoredRow> hot = lookUpHot(handle, cut, wanted);
+      if (hot.size() < keys.size()) {
+        return lookUp(handle, id, delta, firstHalf);
+      }
       Arrays.setAll(rows, at -> hot.get(at).sysFrom() <= delta ? hot.get(at) : StoredRow.ABSENT);
     } else {
       ranges = new ArrayList<>(history.rangesWithin(delta, snapshot.through()));
@@ -80,10 +87,14 @@ public final class ColdHistory {
       if (Stream.of(rows).allMatch(StoredRow::exists)) {
         break;
       }
+      boolean fit;
       try {
-        reader.lookUp(range.filesOf(id.shard(), delta, reader::filesIn), delta, wanted, rows);
+        fit = reader.lookUp(range.filesOf(id.shard(), delta, reader::filesIn), delta, wanted, rows);
       } catch (IsochronException e) {
         throw explain(e, id, delta, range);
+      }
+      if (!fit) {
+        return lookUp(handle, id, delta, firstHalf);
       }
     }
     return keys.stream().map(key -> rows[wanted.lowerBound(key)]).toList();

@@ -62,7 +62,7 @@ public final class FillServer {
         }
         steps.add(StoredRow.toBatch(rows, request.columns()));
         replyBytes += steps.getLast().byteSize();
-        done = end;
+        done += rows.size();
       }
       return new PatchCalls.Filled(PackedBatch.pack(Batch.concat(steps)));
     }

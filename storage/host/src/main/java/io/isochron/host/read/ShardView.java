@@ -3,11 +3,11 @@ package io.isochron.host.read;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.FoundRows;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.packed.KeySearch;
 import io.isochron.core.packed.PackedBatch;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -34,12 +34,16 @@ record ShardView(long engineDelta, List<Layer> layers) {
     }
   }
 
-  /** For each key, its newest staged change; or else what the engine has stored for it. */
-  List<StoredRow> over(List<StoredRow> stored, List<byte[]> keys) {
+  /**
+   * For each of the first keys, its newest staged change; or else what the engine has stored for
+   * it.
+   */
+  List<StoredRow> over(List<StoredRow> stored, List<byte[]> asked) {
     if (layers.isEmpty()) {
       return stored;
     }
-    List<StoredRow> rows = new ArrayList<>(stored);
+    FoundRows rows = new FoundRows(stored.size());
+    List<byte[]> keys = asked.subList(0, stored.size());
     BitSet found = new BitSet();
     for (Layer layer : layers) {
       KeySearch[] searches = new KeySearch[keys.size()];
@@ -47,19 +51,22 @@ record ShardView(long engineDelta, List<Layer> layers) {
         searches[i] = layer.searchFor(keys.get(i));
       }
       for (PackedBatch chunk : layer.chunks) {
-        for (int i = found.nextClearBit(0); i < keys.size(); i = found.nextClearBit(i + 1)) {
+        for (int i = found.nextClearBit(0); rows.wants(i); i = found.nextClearBit(i + 1)) {
           int row = searches[i].in(chunk);
           if (row >= 0) {
             rows.set(i, stored(layer, chunk.row(row)));
             found.set(i);
           }
         }
-        if (found.cardinality() == keys.size()) {
-          return rows;
+        if (!rows.wants(found.nextClearBit(0))) {
+          return rows.rows();
         }
       }
     }
-    return rows;
+    for (int i = found.nextClearBit(0); rows.wants(i); i = found.nextClearBit(i + 1)) {
+      rows.set(i, stored.get(i));
+    }
+    return rows.rows();
   }
 
   /** Adds the newest staged change to each key in a range. False once there is no room for one. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.FoundRows;
+import io.isochron.core.batch.StoredRow;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The part of {@link EngineContract} about a copy to which nothing bad happens. */
@@ -151,6 +154,25 @@ abstract class AnswerContract {
           List<String> keys = List.of(trial.workload.key(0), trial.workload.key(2));
           trial.workload.model().checkLookup(copy, trial.applied(), keys);
           trial.workload.model().checkLookup(copy, trial.applied() - 1, keys);
+        });
+  }
+
+  @Test
+  void aLookupOfManyLongRowsAnswersOnlyTheFirstKeys() {
+    trials(
+        1,
+        trial -> {
+          int id = trial.workload.addBytesColumn();
+          String megabyte = trial.workload.noise(1 << 20);
+          trial.apply(trial.workload.addUpserts(24, nth -> Map.of(id, nth < 20 ? megabyte : "x")));
+          List<String> keys = IntStream.range(0, 25).mapToObj(trial.workload::key).toList();
+          for (List<String> rest = keys.reversed(); !rest.isEmpty(); ) {
+            List<StoredRow> found = trial.copy().lookup(trial.applied(), Cells.keys(rest));
+            assertThat(found).isNotEmpty();
+            assertThat(StoredRow.bytesOf(found)).isLessThan(2L * FoundRows.MOST_BYTES);
+            rest = rest.subList(found.size(), rest.size());
+          }
+          trial.workload.model().checkLookup(trial.copy(), trial.applied(), keys.reversed());
         });
   }
 

@@ -3,6 +3,7 @@ package io.isochron.testkit.engine;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.packed.PackedBatch;
@@ -18,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Every version that a table ever had, kept in the plainest way. Thread-safe. */
@@ -78,13 +80,26 @@ final class Model {
     return scan(scan).stream().map(version -> version.cells(scan.columns())).toList();
   }
 
+  /** Asks again for the keys that a lookup of long rows leaves out. */
+  private static List<StoredRow> all(
+      List<String> keys, Function<BytesVector, List<StoredRow>> lookup) {
+    List<StoredRow> rows = new ArrayList<>(lookup.apply(Cells.keys(keys)));
+    while (rows.size() < keys.size()) {
+      List<StoredRow> more = lookup.apply(Cells.keys(keys.subList(rows.size(), keys.size())));
+      assertThat(more).as("the answer for the first key").isNotEmpty();
+      rows.addAll(more);
+    }
+    return rows;
+  }
+
   void checkLookup(Copy copy, long delta, List<String> keys) {
-    List<StoredRow> found = copy.lookup(delta, Cells.keys(keys));
+    List<StoredRow> found = all(keys, rest -> copy.lookup(delta, rest));
     assertThat(found).as("one answer for each key").hasSameSizeAs(keys);
     if (delta % 4 == 0) {
       int[] some = {ColumnIds.of(1, true), ColumnIds.of(2, false), ColumnIds.of(500, false)};
       assertThat(
-              PackedBatch.pack(StoredRow.toBatch(copy.lookup(delta, Cells.keys(keys), some), some)))
+              PackedBatch.pack(
+                  StoredRow.toBatch(all(keys, rest -> copy.lookup(delta, rest, some)), some)))
           .as("a lookup of some columns at delta %d", delta)
           .isEqualTo(PackedBatch.pack(StoredRow.toBatch(found, some)));
     }
