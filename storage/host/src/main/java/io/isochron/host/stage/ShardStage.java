@@ -66,6 +66,10 @@ public final class ShardStage {
 
   private boolean pinned;
   private boolean sealed;
+
+  /** Whether it was sealed with the rows that settle its write. */
+  private boolean settled;
+
   private boolean applied;
 
   ShardStage(StageFiles files, Hold memory, long bulkBytes) {
@@ -104,16 +108,24 @@ public final class ShardStage {
 
   /** Seals it if it is whole. A chunk beyond the manifest would keep it from ever being applied. */
   synchronized boolean sealIfWhole(Manifest manifest) {
-    sealed |= matches(manifest);
-    return matches(manifest);
+    boolean isWhole = matches(manifest);
+    sealed |= isWhole;
+    settled |=
+        isWhole && !entries.isEmpty() && entries.lastKey().stream() == PatchCalls.LAST_STREAM;
+    return isWhole;
+  }
+
+  /** Whether a commit may rest on it as it is, so that only a former gateway would change it. */
+  synchronized boolean isFinal(boolean hasCommitted) {
+    return settled || sealed && hasCommitted;
   }
 
   /** Whether a gateway may send a chunk. The rows that settle a write follow its first seal. */
-  synchronized boolean takes(StagedChunk.Place place) {
+  synchronized boolean takes(StagedChunk.Place place, boolean hasCommitted) {
     return !sealed
         || has(place)
         || discards.discards(place.stream())
-        || place.stream() == PatchCalls.LAST_STREAM;
+        || place.stream() == PatchCalls.LAST_STREAM && !isFinal(hasCommitted);
   }
 
   /** Appends to the stage's files the chunks that are only in memory, and returns their bytes. */

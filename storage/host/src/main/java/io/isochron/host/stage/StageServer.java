@@ -94,7 +94,9 @@ public final class StageServer {
   private Done stage(StageCalls.Chunks request) {
     stages.admit();
     Stage stage = stages.obtain(request.write());
-    if (!request.chunks().stream().allMatch(it -> stage.shard(it.shard()).takes(it.place()))) {
+    boolean hasCommitted = hasCommitted(request.write());
+    if (!request.chunks().stream()
+        .allMatch(it -> stage.shard(it.shard()).takes(it.place(), hasCommitted))) {
       throw SqlState.UNAVAILABLE.error("the stage of write " + request.write() + " is sealed");
     }
     List<StagedChunk> toWrite = new ArrayList<>();
@@ -112,6 +114,10 @@ public final class StageServer {
     }
     stage.noteArrival();
     return Done.DONE;
+  }
+
+  private boolean hasCommitted(long write) {
+    return catalog.state().stages().containsKey(write);
   }
 
   /** Whether this node is a shard's first live holder in one of its first two failure domains. */
@@ -142,7 +148,8 @@ public final class StageServer {
       stage.shard(id).pin();
       if (stage.shard(id).sealIfWhole(staged.manifest())) {
         whole.add(id);
-      } else if (!stage.shard(id).fetching.hasQueuedThreads()) {
+      } else if (!stage.shard(id).isFinal(hasCommitted(request.write()))
+          && !stage.shard(id).fetching.hasQueuedThreads()) {
         sealing.put(
             id,
             scheduler.spawn(

@@ -142,6 +142,44 @@ class StageServerTest {
         });
   }
 
+  @ParameterizedTest(name = "its chunk: {0}")
+  @ValueSource(booleans = {true, false})
+  void aFormerGatewaysLateSettlementDoesNotSpoilASettledStage(boolean sendsChunk) {
+    simulate(
+        here -> {
+          Stages stages = here.start(disk);
+          StageFetcher fetcher =
+              new StageFetcher(new Peers(here.catalog, here.network, here.clock), stages);
+          new StageServer(here.catalog, here.clock, stages, fetcher, new MemoryBudget(1 << 20))
+              .serve(here.network);
+          StagedChunk own = settling(0);
+          StagedChunk late = settling(1);
+          Futures.join(send(here.network, own));
+          assertThat(Futures.join(seal(here.network, own)).shards()).containsExactly(SHARD);
+
+          var _ = sendsChunk ? send(here.network, late) : seal(here.network, late);
+          here.clock.sleep(Duration.ofSeconds(1));
+
+          assertThat(stages.obtain(WRITE).shard(SHARD).matches(own.manifest())).isTrue();
+        });
+  }
+
+  private static StagedChunk settling(int number) {
+    return new StagedChunk(
+        SHARD, new StagedChunk.Place(PatchCalls.LAST_STREAM, number), 0, 1, new byte[1 + number]);
+  }
+
+  private static CompletableFuture<StageCalls.Stored> send(Network network, StagedChunk chunk) {
+    return network.call(
+        "here", StageCalls.STAGE, new StageCalls.Chunks(WRITE, List.of(chunk)), ANY_TIME);
+  }
+
+  private static CompletableFuture<StageCalls.Sealed> seal(Network network, StagedChunk only) {
+    Staged staged = new Staged(SHARD.table(), SHARD.shard(), only.manifest());
+    return network.call(
+        "here", StageCalls.SEAL, new StageCalls.Seal(WRITE, List.of(staged), Set.of()), ANY_TIME);
+  }
+
   @Test
   void aLargeChunkIsFetchedAloneSoThatItsReplyIsNoLargerThanItsMessageWas() {
     simulate(
