@@ -13,8 +13,7 @@ What was not obvious:
 
 - `pg_dump` tells objects apart by `tableoid` and `oid`. Each catalog has PostgreSQL's own oid, in a column that `*` leaves out.
 - It dumps every schema but PostgreSQL's, and so would dump `sys`. That now belongs to a built-in extension.
-- It restores with an empty `search_path`, while a view is kept as text. `pg_get_viewdef` adds schemas to the names in `FROM` by their tokens. A table that has changed since is
-  put back by a `WITH` query. Printing the plan would be neater, but needs a printer for all of SQL.
+- It restores with an empty `search_path`, while a view is kept as text. `pg_get_viewdef` [rewrites the names in it](view-text.md).
 - A table's access method was called `isochron`, and a dump sets that name in the target. It is now `heap`.
 - Oids of users were their places in the sorted list, so `CREATE USER` during a dump would have changed owners. They are now hashes of the names.
 - Tools needed SQL beyond catalogs: `WITH ORDINALITY` (psql, Django), `generate_series` in a select list (psqlODBC), `PREPARE` (pg_dump), `CREATE TABLE AS` (Trino) and held cursors (Django).

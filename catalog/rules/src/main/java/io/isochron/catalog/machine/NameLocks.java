@@ -15,6 +15,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.Index;
 import io.isochron.catalog.state.NameLock;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
@@ -23,6 +24,7 @@ import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Constraint;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The locks that definitions need. They follow from what a definition has changed, and not from its
@@ -127,6 +130,11 @@ public final class NameLocks {
     }
   }
 
+  /** The same if such a write is creating, reshaping or dropping a relation. */
+  public static void requireSettled(CatalogState state, long own, String relation) {
+    requireFree(state, own, List.of(new NameLock(RELATION, relation, USE)));
+  }
+
   /** The write whose lock on a name an error reports, if it is such a refusal. */
   public static OptionalLong holder(IsochronException error) {
     String constraint = error.fields().getOrDefault(IsochronException.Field.CONSTRAINT, "");
@@ -162,6 +170,7 @@ public final class NameLocks {
       if (old == null || Diffs.isReshaped(old, table)) {
         add(RELATION, table.name(), EXCLUSIVE);
         add(RELATION, (old == null ? table : old).name(), EXCLUSIVE);
+        addNewKey(table, old);
         EnumTypes.usedBy(table).forEach(type -> add(RELATION, type.name(), USE));
       } else if (Diffs.hasOtherOptions(old, table)) {
         add(RELATION, table.name(), ALTER);
@@ -183,6 +192,17 @@ public final class NameLocks {
     }
   }
 
+  /** A primary key's index has a name among those of the relations. */
+  private void addNewKey(Table table, @Nullable Table old) {
+    for (Constraint.PrimaryKey key : table.schema().constraints(Constraint.PrimaryKey.class)) {
+      if (after.formatVersion() >= 4
+          && (old == null || old.schema().constraint(key.name()).isEmpty())) {
+        String schema = after.access().schemaOf(table.name());
+        add(RELATION, Namespace.storedName(schema, key.name()), EXCLUSIVE);
+      }
+    }
+  }
+
   private void addIndexes(List<Index> indexes, List<Index> except) {
     indexes.stream()
         .filter(index -> !except.contains(index))
@@ -196,7 +216,15 @@ public final class NameLocks {
     for (Sequence sequence : Diffs.changed(old, now).values()) {
       add(RELATION, sequence.name(), EXCLUSIVE);
       if (sequence.ownedBy() != null) {
-        add(RELATION, after.nameOf(Securable.table(sequence.ownedBy().table())), USE);
+        // It must have its table's owner, so that may not change meanwhile.
+        Sequence was = old.get(sequence.name());
+        boolean joins =
+            after.formatVersion() >= 4
+                && (was == null || !sequence.ownedBy().equals(was.ownedBy()));
+        add(
+            RELATION,
+            after.nameOf(Securable.table(sequence.ownedBy().table())),
+            joins ? ALTER : USE);
       }
     }
   }

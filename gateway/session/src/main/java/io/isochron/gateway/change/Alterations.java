@@ -120,6 +120,8 @@ public final class Alterations {
         if (!ifNotExists || !has(column.name())) {
           add(column.resolved(session.searchPath().types(view.state())));
           new ConstraintDefinitions(HeldTable.take(session, table)).addAll(constraints);
+        } else {
+          session.definitions().requireSettled(table.name());
         }
       }
       case Alteration.DropColumn(String column, boolean ifExists, boolean cascade) -> {
@@ -127,6 +129,8 @@ public final class Alterations {
           dropDependents(ConstraintDefinitions.column(table, column), cascade);
         } else if (!ifExists || has(column)) {
           drop(column, cascade);
+        } else {
+          session.definitions().requireSettled(table.name());
         }
       }
       case Alteration.RenameColumn(String from, String to) ->

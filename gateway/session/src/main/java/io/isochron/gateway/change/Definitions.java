@@ -84,6 +84,7 @@ public final class Definitions {
             HistoryStatements.passesTags(statement.options()));
     session.definitions().takeLabel();
     try {
+      IndexDefinitions.requireNoIndex(state, name);
       submit(session, create);
     } catch (IsochronException e) {
       if (!statement.ifNotExists() || e.state() != SqlState.DUPLICATE_TABLE) {
@@ -124,13 +125,17 @@ public final class Definitions {
         throw SqlState.WRONG_OBJECT_TYPE.error(
             "\"" + name + "\" is not a table; use DROP MATERIALIZED VIEW");
       }
+      if (last.isEmpty() && !statement.purge() && state.hasRelation(stored)) {
+        throw SqlState.WRONG_OBJECT_TYPE.error("\"" + name + "\" is not a table");
+      }
       if (last.isEmpty() && !statement.ifExists()) {
         throw SqlState.UNDEFINED_TABLE.error("table \"" + name + "\" does not exist");
       }
       last.ifPresent(table -> session.rights(state).require(Right.OWNER, table));
       last.ifPresent(table -> ReadRules.requireAsRead(session, state, name, table));
-      last.ifPresent(table -> ids.add(table.id()));
-      last.filter(table -> table.droppedAt() == 0).ifPresent(living::add);
+      if (last.isPresent() && ids.add(last.get().id()) && last.get().droppedAt() == 0) {
+        living.add(last.get());
+      }
       if (!state.hasRelation(stored)) {
         absent.add(stored);
       }

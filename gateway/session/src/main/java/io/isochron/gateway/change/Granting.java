@@ -184,9 +184,19 @@ public final class Granting {
       }
       case Granted.Named(List<TableName> names) ->
           names.stream()
-              .map(name -> session.searchPath().find(state, name))
+              .map(name -> stored(session, state, name))
               .flatMap(name -> named(state, name, statement.revoke(), rights).stream());
     };
+  }
+
+  /** Failing all else, a name means what a dropped table was called before a rename. */
+  private static String stored(SessionState session, CatalogState state, TableName name) {
+    String stored = session.searchPath().find(state, name);
+    return find(state, stored).isPresent()
+        ? stored
+        : session
+            .searchPath()
+            .find(state, name, it -> ReadRules.droppedOnceNamed(state, it).findAny().isPresent());
   }
 
   private static List<Securable> named(

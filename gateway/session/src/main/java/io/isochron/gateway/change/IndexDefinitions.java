@@ -58,6 +58,7 @@ public final class IndexDefinitions {
       if (!statement.ifNotExists() || e.state() != SqlState.DUPLICATE_TABLE) {
         throw e;
       }
+      session.definitions().requireSettled(name);
     }
     if (!table.copies().contains(Index.ENGINE)) {
       return new Result.Completed(
@@ -80,6 +81,8 @@ public final class IndexDefinitions {
         || name == null
         || !isTaken(state, Namespace.storedName(state.access().schemaOf(table.name()), name))) {
       new ConstraintDefinitions(HeldTable.take(session, table)).add(statement.index());
+    } else {
+      session.definitions().requireSettled(table.name());
     }
     return new Result.Completed("CREATE INDEX");
   }
@@ -157,13 +160,20 @@ public final class IndexDefinitions {
     return state.findIndexed(index).isPresent() || keyedBy(state, index).isPresent();
   }
 
-  private static boolean isTaken(CatalogState state, String name) {
+  static boolean isTaken(CatalogState state, String name) {
     return state.hasRelation(name) || keyedBy(state, name).isPresent();
   }
 
   static void requireFree(CatalogState state, String name) {
     if (isTaken(state, name)) {
       throw SqlState.DUPLICATE_TABLE.error("relation \"%s\" already exists".formatted(name));
+    }
+  }
+
+  /** The catalog refuses the name of a table, a view or a sequence, but not of every index. */
+  static void requireNoIndex(CatalogState state, String name) {
+    if (exists(state, name)) {
+      requireFree(state, name);
     }
   }
 
@@ -205,7 +215,7 @@ public final class IndexDefinitions {
     CatalogState state = session.fresh();
     List<String> names =
         statement.names().stream()
-            .map(name -> session.searchPath().find(state, name))
+            .map(name -> session.searchPath().find(state, name, it -> isTaken(state, it)))
             .filter(name -> isIndex(state, name) || !statement.ifExists())
             .toList();
     session

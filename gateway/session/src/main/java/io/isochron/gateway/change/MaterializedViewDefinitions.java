@@ -38,7 +38,7 @@ public final class MaterializedViewDefinitions {
     Command.CreateView command =
         ViewDefinitions.command(session, snapshot, statement.definition(), true);
     View view = command.view();
-    if (snapshot.state().hasRelation(view.name())) {
+    if (IndexDefinitions.isTaken(snapshot.state(), view.name())) {
       if (statement.ifNotExists()) {
         return new Result.Completed(tag);
       }

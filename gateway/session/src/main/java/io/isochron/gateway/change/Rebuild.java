@@ -82,6 +82,14 @@ final class Rebuild {
             .withColumns(columns),
         Map.of(),
         false);
+    for (View view : held.state().views().values()) {
+      if (view.tables().containsValue(held.table().id())
+          && ViewContents.lacksColumn(view, held.session(), held.state())) {
+        throw SqlState.DEPENDED_ON.error(
+            "cannot replace the hidden key %s of table \"%s\" because view \"%s\" depends on it; drop that view first"
+                .formatted(Schema.HIDDEN_KEY, held.table().name(), view.name()));
+      }
+    }
   }
 
   static void dropKey(HeldTable held, boolean cascade) {

@@ -9,7 +9,6 @@ import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
-import io.isochron.core.schema.Widening;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
@@ -167,36 +166,51 @@ final class RebuiltRestore {
     List<Expr> unset =
         all.stream()
             .filter(it -> !shared.contains(it))
-            .map(
-                it ->
-                    alike(
-                        Comparison.NOT_DISTINCT,
-                        inputs.get(all.indexOf(it)),
-                        unsetValue(it, layout)))
+            .map(it -> isUnset(inputs.get(all.indexOf(it)), it, layout))
             .toList();
     return new Plan.Project(
         new Plan.Filter(rows, Exprs.and(unset)),
         shared.stream().map(it -> inputs.get(all.indexOf(it))).toList());
   }
 
-  /** A newer column's constant default, or else what the old rows got as it was added. */
-  private Expr unsetValue(Column column, ChangeLayout layout) {
+  /** Whether a newer column has its constant default, or what the old rows got as it was added. */
+  private Expr isUnset(Expr value, Column column, ChangeLayout layout) {
+    List<Expr> unset = new ArrayList<>();
+    firstValue(column).ifPresent(unset::add);
     if (column.defaultValue() != null
         || layout.isComputed(column.id())
             && ColumnDefaults.isConstant(layout.defaultExpression(column))) {
-      return layout.defaultExpression(column);
+      unset.add(layout.defaultExpression(column));
     }
+    if (unset.isEmpty()) {
+      unset.add(new Expr.Literal(column.type(), null));
+    }
+    return Exprs.or(ExprTrees.map(unset, it -> alike(Comparison.NOT_DISTINCT, value, it)));
+  }
+
+  /** What the old rows got as a column was added, if today's type can hold that. */
+  private Optional<Expr> firstValue(Column column) {
     for (Table generation : whole.generations()) {
       Column added = counterpart(column, generation.schema()).orElse(null);
       for (Backfill backfill : generation.schemas().getLast().backfills()) {
-        if (added != null
-            && backfill.column() == added.id()
-            && Widening.keepsValues(added.type(), column.type())) {
-          return Expr.Literal.of(column.type(), backfill.vector(), 0);
+        if (added != null && backfill.column() == added.id()) {
+          return computed(Expr.Literal.of(added.type(), backfill.vector(), 0), column.type());
         }
       }
     }
-    return new Expr.Literal(column.type(), null);
+    return Optional.of(new Expr.Literal(column.type(), null));
+  }
+
+  private Optional<Expr> computed(Expr constant, DataType type) {
+    try {
+      return Optional.of(
+          Expr.Literal.of(type, Expressions.compute(session, converted(constant, type), 1), 0));
+    } catch (IsochronException e) {
+      if (e.state().code().startsWith("22")) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   /** The rows of one plan that another lacks. */

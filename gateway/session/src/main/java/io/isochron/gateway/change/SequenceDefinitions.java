@@ -46,7 +46,8 @@ public final class SequenceDefinitions {
                   boolean ifNotExists,
                   SequenceClauses clauses) -> {
             String stored = session.searchPath().place(state, name);
-            if (!ifNotExists || !state.hasRelation(stored)) {
+            if (!ifNotExists || !IndexDefinitions.isTaken(state, stored)) {
+              IndexDefinitions.requireNoIndex(state, stored);
               Definitions.submit(
                   session,
                   new Command.CreateSequence(
@@ -97,6 +98,10 @@ public final class SequenceDefinitions {
             : session
                 .searchPath()
                 .place(state, new TableName(state.access().schemaOf(old.name()), renamed.name()));
+    if (renamed != null) {
+      session.rights(state).require(Right.OWNER, old.securable());
+      IndexDefinitions.requireFree(state, name);
+    }
     Sequence.Owner owner = old.ownedBy();
     if (clauses.ownedBy() != null) {
       if (owner != null && isIdentity(state, owner, old)) {

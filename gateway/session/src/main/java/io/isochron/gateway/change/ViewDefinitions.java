@@ -39,8 +39,12 @@ public final class ViewDefinitions {
   private ViewDefinitions() {}
 
   public static Result create(SessionState session, Statement.CreateView statement) {
-    Definitions.submit(
-        session, command(session, new Snapshot(session, Parameters.NONE), statement, false));
+    Snapshot snapshot = new Snapshot(session, Parameters.NONE);
+    Command.CreateView command = command(session, snapshot, statement, false);
+    if (!snapshot.state().views().containsKey(command.view().name())) {
+      IndexDefinitions.requireNoIndex(snapshot.state(), command.view().name());
+    }
+    Definitions.submit(session, command);
     return new Result.Completed("CREATE VIEW");
   }
 
@@ -109,7 +113,16 @@ public final class ViewDefinitions {
           settle(found, name, home);
           homes.put(name, home);
         },
-        sequences);
+        sequences,
+        table -> {
+          // Engine nodes take each table of a materialized view for the one that it groups.
+          if (!materialized
+              && snapshot.state().formatVersion() >= 4
+              && !Namespace.isTemporary(table.name())
+              && session.rights(snapshot.state()).sees(table)) {
+            tables.putIfAbsent(table.name(), table.id());
+          }
+        });
     View view =
         new View(
             0,
@@ -201,9 +214,11 @@ public final class ViewDefinitions {
                     name,
                     kind(statement.materialized()).toLowerCase(Locale.ROOT),
                     found == null ? "TABLE" : kind(found.materialized())));
+      } else if (state.hasRelation(name)) {
+        throw SqlState.WRONG_OBJECT_TYPE.error("\"%s\" is not a view".formatted(name));
       } else if (!statement.ifExists()) {
         throw SqlState.UNDEFINED_TABLE.error("view \"" + name + "\" does not exist");
-      } else if (!state.hasRelation(name)) {
+      } else {
         absent.add(name);
       }
     }

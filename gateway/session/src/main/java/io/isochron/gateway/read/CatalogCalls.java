@@ -11,7 +11,6 @@ import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgvalues.PgTypes;
 import io.isochron.sql.CatalogFunction;
-import io.isochron.sql.Tables;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.lex.TypeNames;
@@ -27,7 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of {@code pg_catalog}, for one statement. */
-record CatalogCalls(SessionState session, Tables tables, Supplier<CatalogObjects> objects) {
+record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
 
   /** The first argument is not NULL. */
   @Nullable Object answer(CatalogFunction function, Rows in, int row) {
@@ -99,7 +98,7 @@ record CatalogCalls(SessionState session, Tables tables, Supplier<CatalogObjects
               .map(
                   it ->
                       it.source() instanceof CatalogRelation.OfView source
-                          ? new ViewText(objects.get(), tables, source.view()).sql()
+                          ? ViewText.of(source.view(), session, objects.get())
                           : null)
               .orElse(null);
       case OBJ_DESCRIPTION -> new Descriptions(objects.get()).of(oid);

@@ -19,6 +19,7 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.locks.LockCalls;
 import io.isochron.gateway.session.Cancellation;
+import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Setting;
@@ -80,9 +81,7 @@ final class SessionCalls {
             ? row -> LockCalls.answer(session, ofLocks, arguments, row)
             : ofCatalog == null
                 ? row -> answer(SessionFunction.of(call), arguments, row)
-                : row ->
-                    new CatalogCalls(session, snapshot, this::objects)
-                        .answer(ofCatalog, arguments, row);
+                : row -> new CatalogCalls(session, this::objects).answer(ofCatalog, arguments, row);
     Vector values = call.type().newVector(arguments.count());
     for (int row = 0; row < arguments.count(); row++) {
       boolean nullIn = arguments.width() > 0 && arguments.column(0).isNull(row);
@@ -235,7 +234,8 @@ final class SessionCalls {
   }
 
   private String origin(String name) {
-    CatalogState state = snapshot.committed();
+    long latest = snapshot.committed().lastDelta();
+    CatalogState state = snapshot.state();
     Tokens tokens = new Tokens(new Lexer(name, 0));
     TableName written = Statements.tableName(tokens);
     tokens.expect(Token.Kind.END);
@@ -249,7 +249,12 @@ final class SessionCalls {
     if (!snapshot.rights().sees(table)) {
       snapshot.rights().require(Right.SELECT, table);
     }
-    return ConsumerRows.origin(LogicalTable.of(state, table));
+    LogicalTable whole = LogicalTable.of(state, table);
+    if (whole.createdAt() > latest) {
+      throw CatalogView.uncommitted(
+          "the origin of \"%s\" is the delta of this transaction".formatted(table.name()));
+    }
+    return ConsumerRows.origin(whole);
   }
 
   private static long number(Rows in, int column, int row) {

@@ -174,6 +174,12 @@ public final class Snapshot implements Tables {
     return this;
   }
 
+  /** For such a plan, too: sees the latest delta, whichever the session reads. */
+  Snapshot atLatest() {
+    delta = null;
+    return this;
+  }
+
   private CatalogView catalog() {
     // Only a fresh state shows that a session still has its advisory locks.
     if (catalog == null && needed == Scope.TABLES && !session.advisoryLocks().holdsAny()) {
@@ -661,7 +667,7 @@ public final class Snapshot implements Tables {
     return state().access().on(Securable.view(view.id())).owner();
   }
 
-  private Map<String, Relation> seenBy(io.isochron.catalog.state.View view, @Nullable Long at) {
+  Map<String, Relation> seenBy(io.isochron.catalog.state.View view, @Nullable Long at) {
     Map<String, Relation> seen =
         new HashMap<>(view.zone() == null ? BuiltIns.inFormat1() : Map.of());
     view.tables()

@@ -37,6 +37,12 @@ public final class ViewContents {
     return plan(view, session, state, new HashMap<>()).equals(Optional.of(SqlState.GROUPING_ERROR));
   }
 
+  /** Whether it names a column that is gone. */
+  public static boolean lacksColumn(View view, SessionState session, CatalogState state) {
+    return plan(view, session, state, new HashMap<>())
+        .equals(Optional.of(SqlState.UNDEFINED_COLUMN));
+  }
+
   /** Returns the error, if any. */
   private static Optional<SqlState> plan(
       View view,

@@ -1,9 +1,12 @@
 package io.isochron.gateway.read;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Sequence;
+import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
@@ -13,6 +16,7 @@ import io.isochron.sql.statement.TableName;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** The strings in a view's query that name relations, such as the argument of {@code nextval}. */
 public final class ViewStrings {
@@ -20,14 +24,15 @@ public final class ViewStrings {
 
   /**
    * Adds what they mean on a writer's path to a new view's {@link View#homes} and {@link
-   * View#sequences}.
+   * View#sequences}, and gives the tables among them.
    */
   public static void note(
       String query,
       CatalogState state,
       SearchPath path,
       BiConsumer<String, String> homes,
-      Map<String, Integer> sequences) {
+      Map<String, Integer> sequences,
+      Consumer<Table> tables) {
     var _ =
         Renaming.ofRegclasses(
             query,
@@ -36,6 +41,7 @@ public final class ViewStrings {
                   .ifPresent(
                       name -> {
                         String stored = path.find(state, name);
+                        state.table(stored, state.lastDelta()).ifPresent(tables);
                         Sequence sequence = state.sequences().byName().get(stored);
                         if (sequence != null && Format.written() >= 4) {
                           sequences.put(string, sequence.id());
@@ -49,7 +55,9 @@ public final class ViewStrings {
 
   /** A view's query, with strings that mean on any path what they did to its writer. */
   static String queryOf(View view, CatalogState state) {
-    if (view.homes().isEmpty() && view.sequences().isEmpty()) {
+    if (view.homes().isEmpty()
+        && view.sequences().isEmpty()
+        && view.tables().keySet().stream().allMatch(it -> renamed(view, it, state).isEmpty())) {
       return view.query();
     }
     return Renaming.ofRegclasses(
@@ -58,6 +66,7 @@ public final class ViewStrings {
             Optional.ofNullable(view.sequences().get(string))
                 .flatMap(state.sequences()::find)
                 .map(it -> SearchPath.qualified(state, it.name()))
+                .or(() -> nameIn(string).flatMap(it -> renamed(view, asStored(view, it), state)))
                 .or(
                     () ->
                         nameIn(string)
@@ -69,6 +78,19 @@ public final class ViewStrings {
                         Statement.identifier(requireNonNull(it.schema()))
                             + "."
                             + Statement.identifier(it.name())));
+  }
+
+  private static String asStored(View view, TableName name) {
+    String home = view.homes().getOrDefault(name.name(), Namespace.PUBLIC);
+    return Namespace.storedName(requireNonNullElse(name.schema(), home), name.name());
+  }
+
+  /** The name that one of a view's tables has now, if it is not the one that its writer knew. */
+  private static Optional<TableName> renamed(View view, String written, CatalogState state) {
+    return Optional.ofNullable(view.tables().get(written))
+        .map(state.tables()::get)
+        .filter(it -> !it.name().equals(written))
+        .map(it -> SearchPath.qualified(state, it.name()));
   }
 
   /** Nothing for a built-in relation, or for a string that is no name, such as an oid. */

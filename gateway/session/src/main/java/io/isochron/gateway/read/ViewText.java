@@ -1,52 +1,58 @@
 package io.isochron.gateway.read;
 
 import io.isochron.catalog.state.Namespace;
-import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.IsochronException;
-import io.isochron.core.schema.Column;
-import io.isochron.sql.Planned;
+import io.isochron.core.error.SqlState;
+import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.Planner;
 import io.isochron.sql.Tables;
+import io.isochron.sql.bind.Restatement;
 import io.isochron.sql.bind.TimeOffsets;
 import io.isochron.sql.lex.Renaming;
 import io.isochron.sql.statement.Source;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
- * A view's query as SQL that means the same today, on the session's search path. It is kept as it
- * was written, so a table that has changed since is put back as it was by a WITH query.
+ * A view's query as SQL that means the same today, on the session's search path.
+ *
+ * @param latest the tables among the objects, whatever delta and rights the session has
  */
-record ViewText(CatalogObjects objects, Tables tables, View view) {
-  String sql() {
-    Map<String, Table> changed = new TreeMap<>();
-    view.tables().forEach((written, id) -> changed.put(written, objects.state().tables().get(id)));
-    changed.entrySet().removeIf(it -> !hasChanged(it.getKey(), it.getValue()));
-    String query =
-        Renaming.ofRelations(
-            Renaming.ofTypes(withOffsets(), this::type), name -> relation(name, changed.keySet()));
-    if (changed.isEmpty() && namesItsColumns()) {
-      return " " + query + ";";
+record ViewText(CatalogObjects objects, Snapshot latest, View view) implements Restatement.Naming {
+  static String of(View view, SessionState session, CatalogObjects objects) {
+    Snapshot latest =
+        new Snapshot(session, Parameters.NONE).knowing(objects.state()).ignoringRights().atLatest();
+    ViewText text = new ViewText(objects, latest, view);
+    return " " + Renaming.ofTypes(text.restated(), text::type) + ";";
+  }
+
+  private String restated() {
+    String query = ViewStrings.queryOf(view, objects.state());
+    try {
+      return Restatement.of(withQuery(withOffsets(query)), latest, this);
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.UNAVAILABLE || e.state() == SqlState.CANCELLED) {
+        throw e;
+      }
+      return query; // A view that cannot be read has no meaning to keep.
     }
-    String with =
-        changed.entrySet().stream()
-            .map(it -> asItWas(it.getKey(), it.getValue()))
-            .collect(Collectors.joining(", ", " WITH ", ""));
-    return "%s SELECT * FROM (%s) q (%s);"
-        .formatted(
-            changed.isEmpty() ? "" : with,
-            query,
-            view.columns().stream()
-                .map(it -> Statement.identifier(it.name()))
-                .collect(Collectors.joining(", ")));
+  }
+
+  @Override
+  public TableName nameOf(Tables.Relation relation, TableName written) {
+    return BuiltIns.find(written) != null
+        ? written
+        : SearchPath.qualified(objects.state(), relation.name());
+  }
+
+  @Override
+  public boolean isVisible(TableName name) {
+    return name.schema() == null || objects.isVisible(name.schema(), name.name());
   }
 
   private Optional<String> type(List<String> path) {
@@ -60,92 +66,24 @@ record ViewText(CatalogObjects objects, Tables tables, View view) {
         .map(objects::qualifiedName);
   }
 
-  private Optional<String> relation(List<String> path, Set<String> changed) {
-    String name = path.getLast();
-    String stored =
-        Namespace.storedName(
-            path.size() > 1
-                ? path.get(path.size() - 2)
-                : view.homes().getOrDefault(name, Namespace.PUBLIC),
-            name);
-    if (changed.contains(stored)) {
-      return Optional.of(Statement.identifier(name));
-    }
-    boolean isRead =
-        view.tables().containsKey(stored)
-            || view.views().containsKey(stored)
-            || !view.pastTables().isEmpty() && objects.state().tableIds().containsKey(stored);
-    return isRead && path.size() == 1
-        ? Optional.of(changed.isEmpty() ? objects.sqlName(stored) : objects.qualifiedName(stored))
-        : Optional.empty();
+  private String withOffsets(String query) {
+    return view.zone() == null
+        ? query
+        : TimeOffsets.addTo(query, view.zone(), 0, () -> plan(query));
   }
 
-  /** A view that uses every column may do so by {@code *}, which would now give any new one too. */
-  private boolean hasChanged(String written, Table table) {
-    List<Column> then = view.schemaOf(table).visibleColumns();
-    List<Integer> used = view.used().getOrDefault(written, List.of());
-    return !written.equals(table.name())
-        || then.stream()
-            .anyMatch(
-                it -> used.contains(it.id()) && !nameNow(table, it).equals(Optional.of(it.name())))
-        || used.size() >= then.size() && table.schema().visibleColumns().size() > then.size();
-  }
-
-  private static Optional<String> nameNow(Table table, Column column) {
-    return table.schema().columns().stream()
-        .filter(it -> it.id() == column.id())
-        .map(Column::name)
-        .findAny();
-  }
-
-  private String asItWas(String written, Table table) {
-    String columns =
-        view.schemaOf(table).visibleColumns().stream()
-            .map(
-                it ->
-                    nameNow(table, it).map(Statement::identifier).orElse("NULL")
-                        + " AS "
-                        + Statement.identifier(it.name()))
-            .collect(Collectors.joining(", "));
-    return "%s AS (SELECT %s FROM %s)"
-        .formatted(
-            Statement.identifier(objects.state().access().bareName(written)),
-            columns,
-            objects.qualifiedName(table.name()));
-  }
-
-  /** Whether the query gives the view's names, and no list after CREATE VIEW did. */
-  private boolean namesItsColumns() {
-    try {
-      return plan().names().equals(view.columns().stream().map(Column::name).toList());
-    } catch (IsochronException unreadable) {
-      return false; // To name them again is right either way.
-    }
-  }
-
-  private String withOffsets() {
-    String query = ViewStrings.queryOf(view, objects.state());
-    try {
-      return view.zone() == null ? query : TimeOffsets.addTo(query, view.zone(), 0, this::plan);
-    } catch (IsochronException unreadable) {
-      return query; // It has no meaning to keep.
-    }
-  }
-
-  private Planned.Select plan() {
-    TableName name = SearchPath.qualified(objects.state(), view.name());
-    return (Planned.Select)
+  private void plan(String query) {
+    var _ =
         Planner.plan(
-            new Statement.Query(new Source("TABLE " + name.quoted(), 0)),
+            new Statement.Query(new Source("TABLE itself", 0)),
             List.of(),
             ZoneOffset.UTC,
-            this::withoutOwnNames);
+            it -> it.view() == null ? withQuery(query) : latest.resolve(it));
   }
 
-  private Tables.Relation withoutOwnNames(Tables.Reference reference) {
-    Tables.Relation found = tables.resolve(reference);
-    return reference.view() == null && found instanceof Tables.View it
-        ? new Tables.View(it.name(), it.query(), List.of(), it.seen(), false, it.zone(), false)
-        : found;
+  private Tables.View withQuery(String query) {
+    ZoneId zone = view.zone() == null ? null : ZoneId.of(view.zone());
+    return new Tables.View(
+        view.name(), query, view.columns(), latest.seenBy(view, null), false, zone, false);
   }
 }

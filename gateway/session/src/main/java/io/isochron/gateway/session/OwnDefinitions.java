@@ -1,5 +1,7 @@
 package io.isochron.gateway.session;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.machine.Branches;
@@ -208,6 +210,16 @@ public final class OwnDefinitions {
       take(stored, ids -> session.transaction().lock(ids, session.settings()));
     }
     flush(tables, view);
+  }
+
+  /**
+   * For a step that IF EXISTS or IF NOT EXISTS would skip. If another transaction is defining the
+   * relation, the running statement waits as for any name, and then begins again.
+   */
+  public void requireSettled(String relation) {
+    Write own = session.transaction().ownWrite();
+    CatalogState state = requireNonNullElseGet(resolvedOn, session.cluster().catalog()::state);
+    NameLocks.requireSettled(state, own == null ? 0 : own.id(), relation);
   }
 
   /** Takes a table that is about to gain or rename a column. */

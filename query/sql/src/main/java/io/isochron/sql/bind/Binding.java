@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class Binding {
   private ZoneId zone;
   private boolean zoneInDoubt;
   private @Nullable UserTypes ownTypes;
+  private Map<String, NamePlaces> placesByView = Map.of();
 
   /** What every part of a change sees: the queries of its WITH clause. */
   Scope changeScope = Scope.EMPTY;
@@ -101,6 +103,16 @@ public final class Binding {
   /** The view whose query is being bound, or null. */
   @Nullable String view() {
     return view;
+  }
+
+  /** Asks for the places of the names in one view's own query. */
+  void notePlaces(String ofView, NamePlaces places) {
+    placesByView = Map.of(ofView, places);
+  }
+
+  /** Where to note the places of names in the text that is being bound, if anyone has asked. */
+  Optional<NamePlaces> places() {
+    return Optional.ofNullable(view).map(placesByView::get);
   }
 
   Syntax parse(Tokens tokens) {

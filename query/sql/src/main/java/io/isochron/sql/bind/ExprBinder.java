@@ -131,8 +131,10 @@ final class ExprBinder {
       return Constants.of(slot.token(), queries.binding);
     }
     return switch (node) {
-      case SqlIdentifier id when !id.isStar() ->
-          queries.binding.uses().note(scope.column(id.names), syntax.tokenOf(id));
+      case SqlIdentifier id when !id.isStar() -> {
+        queries.binding.places().ifPresent(it -> it.name(syntax, id, scope));
+        yield queries.binding.uses().note(scope.column(id.names), syntax.tokenOf(id));
+      }
       case SqlLiteral _ when SqlUtil.isNullLiteral(node, false) -> Exprs.untyped(null);
       case SqlCase choice -> choice(choice);
       case SqlCall call when call.isA(SqlKind.QUERY) -> queries.workspace.scalar(column(call));

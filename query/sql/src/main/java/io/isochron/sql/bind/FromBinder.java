@@ -107,9 +107,16 @@ final class FromBinder {
     } catch (IsochronException e) {
       throw syntax.locate(e, item);
     }
-    if (!aliased) {
-      return from;
-    }
+    From named = aliased ? aliased(from, parts) : from;
+    queries
+        .binding
+        .places()
+        .ifPresent(it -> it.item(syntax, parts.getFirst(), from, named, aliased));
+    return named;
+  }
+
+  /** The parts are a source, its alias and those of its columns. */
+  private From aliased(From from, List<SqlNode> parts) {
     String alias = ((SqlIdentifier) parts.get(1)).getSimple();
     Range range = from.ranges().getFirst();
     List<String> names = from.everything().names();

@@ -181,6 +181,7 @@ final class SelectBinder {
         throw syntax.error(
             SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid", item);
       }
+      queries.binding.places().ifPresent(it -> it.name(syntax, star, scope));
       int parts = star.names.size();
       for (Scope.Field field : parts == 1 ? from.columns() : scope.range(star.names).columns()) {
         queries.workspace.spend(Workspace.RELATION_STEPS / 10);

@@ -265,8 +265,15 @@ final class TableBinder {
     }
     Tables.Relation seen =
         reference.isLatest() || queries.binding.whenOfView != null ? seenAs(relation) : null;
-    return Views.asSeen(from, relation, seen, queries.binding)
-        .inSchema((seen != null ? seen : relation).schemaAs(name.name()));
+    From named =
+        Views.asSeen(from, relation, seen, queries.binding)
+            .inSchema((seen != null ? seen : relation).schemaAs(name.name()));
+    queries
+        .binding
+        .places()
+        .ifPresent(
+            it -> it.found(named, new NamePlaces.Found(reference, relation, from.columns())));
+    return named;
   }
 
   /** What the writer of the view that is being bound saw. A table may have had another name. */

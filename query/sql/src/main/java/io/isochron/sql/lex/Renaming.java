@@ -4,26 +4,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Replaces names in SQL text, and leaves the rest of it as it was written. */
 public final class Renaming {
-  private static final Set<String> AFTER_FROM =
-      Keywords.of(
-          "where group having window order limit offset fetch union intersect except select values");
-
-  /** The clause that a level of parentheses is in. */
-  private enum Clause {
-    SELECT_LIST,
-    FROM,
-    OTHER
-  }
-
   private final String text;
   private final Tokens tokens;
   private final StringBuilder out = new StringBuilder();
@@ -87,36 +73,6 @@ public final class Renaming {
     return it.out.toString().strip();
   }
 
-  /** Replaces the names, of one part or more, that a query's FROM clauses give tables and views. */
-  public static String ofRelations(
-      String query, Function<List<String>, Optional<String>> relation) {
-    Renaming it = new Renaming(query);
-    Deque<Level> levels = new ArrayDeque<>(List.of(new Level(Clause.OTHER)));
-    for (boolean beginsItem = false; !it.tokens.atEnd(); ) {
-      Token token = it.tokens.next();
-      if (beginsItem && token.isName()) {
-        it.writeItem(
-            token,
-            path ->
-                path.size() == 1
-                        && levels.stream().anyMatch(level -> level.queries.contains(token.text()))
-                    ? Optional.empty()
-                    : relation.apply(path));
-      } else {
-        it.write(token, Optional.empty());
-      }
-      if (token.is("(") || token.is("[")) {
-        levels.push(new Level(beginsItem ? Clause.FROM : Clause.OTHER));
-      } else {
-        if (token.is(")") || token.is("]")) {
-          levels.pop();
-        }
-        beginsItem = levels.element().passes(token);
-      }
-    }
-    return it.out.toString().strip();
-  }
-
   /** Replaces the names, of one part or more, of the types that values are cast to. */
   public static String ofTypes(String text, Function<List<String>, Optional<String>> type) {
     Renaming it = new Renaming(text);
@@ -124,7 +80,7 @@ public final class Renaming {
     for (Token previous = null; !it.tokens.atEnd(); ) {
       Token token = it.tokens.next();
       if (previous != null && (previous.is("::") || previous.is("as") && inCast.element())) {
-        it.writeItem(token, type);
+        it.writeType(token, type);
       } else {
         it.write(token, Optional.empty());
       }
@@ -138,7 +94,7 @@ public final class Renaming {
     return it.out.toString().strip();
   }
 
-  private void writeItem(Token first, Function<List<String>, Optional<String>> relation) {
+  private void writeType(Token first, Function<List<String>, Optional<String>> type) {
     List<String> path = new ArrayList<>(List.of(first.text()));
     Token last = first;
     while (tokens.accept(".")) {
@@ -147,48 +103,7 @@ public final class Renaming {
     }
     write(
         new Token(first.kind(), first.text(), first.start(), last.end()),
-        tokens.at("(") ? Optional.empty() : relation.apply(path));
-  }
-
-  private static final class Level {
-    /** The names of its WITH queries, which hide tables. */
-    final Set<String> queries = new HashSet<>();
-
-    private Clause clause;
-    private boolean inWith;
-    private @Nullable String defining;
-    private @Nullable Token previous;
-
-    Level(Clause clause) {
-      this.clause = clause;
-    }
-
-    /** Takes note of a token, and tells whether an item of a FROM clause comes next. */
-    boolean passes(Token token) {
-      if (token.is("with") && previous == null) {
-        inWith = true;
-        clause = Clause.OTHER;
-      } else if (inWith
-          && token.isName()
-          && (follows("with") || follows("recursive") || follows(","))) {
-        defining = token.text();
-      } else if (token.is(")") && defining != null && (follows("as") || follows("materialized"))) {
-        queries.add(defining);
-      } else if (token.isAny(AFTER_FROM) && !follows("within") && !follows("as") && !follows(".")) {
-        inWith = false;
-        clause = token.is("select") ? Clause.SELECT_LIST : Clause.OTHER;
-      }
-      boolean beginsFrom = token.is("from") && clause == Clause.SELECT_LIST && !follows("distinct");
-      clause = beginsFrom ? Clause.FROM : clause;
-      previous = token;
-      return beginsFrom
-          || token.is("table")
-          || clause == Clause.FROM && (token.is(",") || token.is("join") || token.is("only"));
-    }
-
-    private boolean follows(String word) {
-      return previous != null && previous.is(word);
-    }
+        tokens.at("(") ? Optional.empty() : type.apply(path));
   }
 
   private void write(Token token, Optional<String> replacement) {

@@ -1,5 +1,7 @@
 package io.isochron.sql.syntax;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
@@ -82,6 +84,9 @@ public final class Syntax {
   private final QueryText text;
   private final SqlNode root;
 
+  /** What turns an offset in a part that was parsed apart into one in the whole text. */
+  private final int shift;
+
   /** Parses the remaining tokens: a query, an UPDATE or a DELETE. */
   public Syntax(Tokens tokens) {
     this(tokens, () -> {});
@@ -89,6 +94,11 @@ public final class Syntax {
 
   /** The same, with a check that is run every few thousand characters. */
   public Syntax(Tokens tokens, Runnable checkCancelled) {
+    this(tokens, checkCancelled, 0);
+  }
+
+  private Syntax(Tokens tokens, Runnable checkCancelled, int shift) {
+    this.shift = shift;
     lexer = tokens.lexer();
     text = new QueryText(tokens);
     String input = text.toString();
@@ -167,7 +177,11 @@ public final class Syntax {
   }
 
   private Syntax selecting(Token place) {
-    return new Syntax(new Tokens(lexer.part("select ", place.start(), place.end())));
+    String prefix = "select ";
+    return new Syntax(
+        new Tokens(lexer.part(prefix, place.start(), place.end())),
+        () -> {},
+        shift + place.start() - prefix.length());
   }
 
   /** What a call of TABLESAMPLE stands for. Without REPEATABLE, each run draws its own seed. */
@@ -216,6 +230,13 @@ public final class Syntax {
       }
     }
     return first(name);
+  }
+
+  /** Where a name or a plain value begins in the whole text. */
+  public int offsetOf(SqlNode node) {
+    return shift
+        + (node instanceof SqlIdentifier name ? tokenOf(name) : requireNonNull(value(node)))
+            .start();
   }
 
   private Token first(SqlNode node) {
