@@ -80,8 +80,7 @@ final class KeySet implements AutoCloseable {
     long bytes = numbers.byteSize() + numberedBytes;
     if (bytes < LEAST_SAVED_BYTES) {
       memory.set(bytes + filterBytes);
-    } else if (2 * bytes + filterBytes > maxBytes
-        || !memory.trySet(2 * bytes + filterBytes, Need.LASTING)) {
+    } else if (2 * bytes + filterBytes > maxBytes || !tryHold(2 * bytes + filterBytes)) {
       save(bytes);
     }
     int before = numbers.size();
@@ -101,6 +100,11 @@ final class KeySet implements AutoCloseable {
       }
     }
     return given;
+  }
+
+  /** It leaves room for what its statement's query cannot spill. */
+  private boolean tryHold(long bytes) {
+    return memory.trySet(bytes + maxBytes / 4, Need.LASTING) && memory.trySet(bytes, Need.LASTING);
   }
 
   private void noteSaved(Rows keys) {

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +27,24 @@ import org.junit.jupiter.api.io.TempDir;
 class KeySetTest {
   private static final int MAX_BYTES = 256 << 10;
   private static final SystemScheduler SCHEDULER = new SystemScheduler(1, _ -> {});
+
+  @Test
+  void itLeavesRoomForItsStatementsQuery(@TempDir Path folder) {
+    int maxBytes = 4 << 20;
+    ReportPool pool = ReportPool.of(SCHEDULER, new LocalDisk(folder, UUID.randomUUID()), maxBytes);
+    try (MemoryBudget.Account client = new MemoryBudget(5 << 19).open();
+        KeySet keys =
+            new KeySet(
+                List.of(DataType.BIGINT), maxBytes, client.hold("keys"), pool::lease, () -> {})) {
+      for (long first = 0; first < 100_000; first += 1000) {
+        long[] batch = LongStream.range(first, first + 1000).toArray();
+        IntStream.of(keys.number(new Rows(1000, new LongVector(batch, 1000)))).forEach(keys::add);
+        try (Hold query = client.hold("a join")) {
+          assertThat(query.trySet(maxBytes / 4, MemoryBudget.Need.LASTING)).isTrue();
+        }
+      }
+    }
+  }
 
   @Test
   void itAgreesWithASetInMemory(@TempDir Path folder) {
