@@ -42,6 +42,14 @@ class ViewTextTest extends GatewayTest {
       SELECT name FROM # TABLESAMPLE BERNOULLI (100)
       SELECT * FROM #_i
       TABLE #_i
+      SELECT #.* FROM # FOR SYSTEM_TIME AS OF DELTA @
+      SELECT o.name, #.n FROM # FOR SYSTEM_TIME AS OF DELTA @ o JOIN # USING (id)
+      SELECT * FROM changes('#', 0, @) UNION ALL SELECT c.* FROM changes(#, 0, @) c
+      SELECT last_value, name FROM #_q, #
+      SELECT count(*) > 0 AS found FROM sys.nodes, information_schema.schemata, pg_get_keywords() WHERE nodes.name > '' AND word = 'all' AND schema_name = 'public'
+      SELECT DISTINCT ON (#.n) *, CASE #.id WHEN 1 THEN 1 WHEN 2 THEN 2 END, rank() OVER (ORDER BY #.name) FROM #
+      WITH RECURSIVE r AS (TABLE # UNION SELECT #.* FROM #, r WHERE r.id < #.id), idle AS (TABLE #) TABLE r
+      SELECT extract(day FROM date '2020-01-01' + #.n), ARRAY(SELECT #.name), substring(#.name FOR 1) FROM (# CROSS JOIN #_o) WHERE EXISTS (SELECT * FROM #_p)
       SELECT x, y, name FROM #_i, #
       SELECT name, relkind FROM #, pg_class WHERE oid = '#'::regclass\
       """
@@ -63,9 +71,9 @@ class ViewTextTest extends GatewayTest {
         """
         CREATE TABLE #_o AS SELECT 0 AS unused, 10 AS k; CREATE TABLE #_p AS SELECT 1 AS id, 'late' AS why;
         CREATE SCHEMA #_s; CREATE TABLE #_s.# AS SELECT 2 AS id, 5 AS m;
-        CREATE VIEW #_i AS SELECT id AS x, id AS y FROM #""");
+        CREATE SEQUENCE #_q; CREATE VIEW #_i AS SELECT id AS x, id AS y FROM #""");
     for (int i = 0; i < QUERIES.size(); i++) {
-      one.run("CREATE VIEW #_v" + i + " AS " + QUERIES.get(i));
+      one.run("CREATE VIEW #_v" + i + " AS " + QUERIES.get(i).replace("@", "" + loaded));
     }
     one.run(change);
     for (int i = 0; i < QUERIES.size(); i++) {
@@ -127,6 +135,22 @@ class ViewTextTest extends GatewayTest {
     one.run("CREATE INDEX #_i ON # (n); CREATE VIEW #_v AS SELECT '#_i'::regclass::text");
     one.run("ALTER INDEX #_i RENAME TO #_j");
     assertThat(one.run("TABLE #_v")).isEqualTo(table + "_j");
+  }
+
+  @Test
+  void theTextFollowsTheTransactionsOwnDefinitions() throws SQLException {
+    one.run("BEGIN; CREATE TEMP TABLE #_t (a INT); CREATE VIEW #_v AS SELECT * FROM #_t");
+    one.run("ALTER TABLE #_t RENAME a TO b; ALTER TABLE #_t ADD a INT");
+    assertThat(one.run("SELECT pg_get_viewdef('#_v')"))
+        .isEqualTo(" SELECT #_t.a FROM #_t AS #_t (a, a_1);".replace("#", table));
+  }
+
+  @Test
+  void theTextNeedsNoRightToTheViewsTables() throws SQLException {
+    one.run("CREATE USER #_u; CREATE VIEW #_v AS SELECT name FROM #; ALTER VIEW #_v OWNER TO #_u");
+    one.run("ALTER TABLE # RENAME name TO title");
+    two.run("SET ROLE #_u");
+    assertThat(two.run("SELECT pg_get_viewdef('#_v')")).endsWith("(id, name);");
   }
 
   @Test
