@@ -4,6 +4,6 @@
 
 **Cause.** Only changes of rows compared a name's meaning with that at the transaction's delta.
 
-**Fix.** `DROP TABLE`, `ALTER TABLE`, `CREATE INDEX` and `RESTORE` do so too, and get 40001. They also refuse another table of the same schema and name.
+**Fix.** `DROP TABLE`, `ALTER TABLE`, `CREATE INDEX` and `RESTORE` do so too, and get 40001. They also refuse another table of the same schema and name. If the table that was read has been purged, the events show that it had the name.
 
-**Test.** `PastNamesTest`: `aTransactionDoesNotChangeAnotherTableThanItReadsByThatName` and `aTransactionDoesNotPurgeAnEarlierNamesakeOfTheTableThatItReads`.
+**Test.** `PastNamesTest`: `aTransactionDoesNotChangeAnotherTableThanItReadsByThatName`, `aPurgeDoesNotTurnAReadersChangeOnTheTableThatWasHidden` and `aTransactionDoesNotPurgeAnEarlierNamesakeOfTheTableThatItReads`.

@@ -227,4 +227,18 @@ class PastNamesTest extends GatewayTest {
     assertThat(one.run("TABLE #_v")).isEqualTo("10");
     assertThat(one.run("TABLE #_m")).isEqualTo("10,1");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE # PURGE", "TRUNCATE #", "DELETE FROM #"})
+  void aPurgeDoesNotTurnAReadersChangeOnTheTableThatWasHidden(String change) throws SQLException {
+    var _ = hideBehindAnother();
+    one.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE #");
+    two.run("DROP TABLE #_app.# PURGE");
+    one.refuses(SqlState.ROLLED_BACK, change);
+    one.run("ROLLBACK");
+
+    one.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE #");
+    two.run("CREATE TABLE #_other (id INT)");
+    one.run(change + "; COMMIT");
+  }
 }

@@ -7,8 +7,8 @@ import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
+import io.isochron.gateway.read.PastEvents;
 import io.isochron.gateway.session.SessionState;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -60,37 +60,13 @@ record Takeovers(SessionState session, CatalogState state, DeltaRecord write) {
 
   /** Only the events remember a table that has been purged. */
   boolean eventsFree(String name) {
-    for (long after = lastEarlierEvent(); after < state.audit().lastEvent(); ) {
-      for (EventRecord event : eventsAfter(after)) {
-        if (event.happenedAt().isAfter(write.committedAt())
-            || event.action().givesNameToTable(name)) {
-          return false;
-        } else if (event.action().freesNameOfTable(name)) {
-          return true;
-        }
-        after = event.number();
-      }
-    }
-    return false;
+    return new PastEvents(session, state)
+        .firstFrom(write.delta(), it -> endsSearch(it, name) || it.action().freesNameOfTable(name))
+        .filter(it -> !endsSearch(it, name))
+        .isPresent();
   }
 
-  private long lastEarlierEvent() {
-    long low = 0;
-    for (long high = state.audit().lastEvent(); low < high; ) {
-      long middle = (low + high) >>> 1;
-      if (eventsAfter(middle).getFirst().latestDelta() < write.delta()) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
-  private List<EventRecord> eventsAfter(long number) {
-    return session
-        .cluster()
-        .catalog()
-        .events(number, session.cluster().deadline(session.settings()));
+  private boolean endsSearch(EventRecord event, String name) {
+    return event.happenedAt().isAfter(write.committedAt()) || event.action().givesNameToTable(name);
   }
 }

@@ -2,6 +2,7 @@ package io.isochron.gateway.read;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.LogicalTable;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -71,6 +72,26 @@ public final class ReadRules {
     }
   }
 
+  /** Whether a table that hid this one at a delta may have been purged since. It may block. */
+  private static boolean wasUncovered(
+      SessionState session, CatalogView own, TableName name, Table table, long delta) {
+    CatalogState committed = own.committed();
+    List<String> purged =
+        session.searchPath().before(own.state(), name, table).stream()
+            .map(schema -> Namespace.storedName(schema, name.name()))
+            .filter(it -> !Namespace.isTemporary(it))
+            .filter(
+                it ->
+                    committed.tableIds().getOrDefault(it, List.of()).stream()
+                        .anyMatch(id -> !committed.tables().containsKey(id)))
+            .toList();
+    return !purged.isEmpty()
+        && delta < committed.lastDelta()
+        && new PastEvents(session, committed)
+            .firstFrom(delta + 1, it -> purged.stream().anyMatch(it.action()::freesNameOfTable))
+            .isPresent();
+  }
+
   private static void requireNamedAsRead(
       SessionState session, CatalogState state, TableName name, Table table) {
     Long delta = session.transaction().snapshot();
@@ -78,7 +99,8 @@ public final class ReadRules {
       return;
     }
     CatalogView own = session.definitions().known();
-    if (!table.name().equals(session.searchPath().findAt(state, name, delta, false, own::alters))) {
+    if (!table.name().equals(session.searchPath().findAt(state, name, delta, false, own::alters))
+        || wasUncovered(session, own, name, table, delta)) {
       throw wasAnother(name, delta);
     }
   }
