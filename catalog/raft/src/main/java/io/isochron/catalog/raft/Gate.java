@@ -94,7 +94,8 @@ final class Gate {
         .containsAll(next.committedState().lineage().recoveries())) {
       return;
     }
-    if (next.endOfTerm(stored.snapshot().position().term()) < committed.index()) {
+    Position change = stored.lastCommittedChange();
+    if (next.endOfTerm(change.term()) < change.index()) {
       throw waiting(
           "the operator: %s has committed entries that the others lack, up to delta %d at least; to keep them, stop all members, set aside the others' folders and run `cluster recover`; to give them up, set aside this one's"
               .formatted(self, committed.lastDelta()));

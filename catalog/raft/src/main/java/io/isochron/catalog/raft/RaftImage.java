@@ -1,5 +1,7 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.core.error.SqlState;
@@ -47,6 +49,30 @@ record RaftImage(long term, Snapshot snapshot, List<byte[]> entries) {
   /** That of its snapshot, all of which has committed. */
   CatalogState committedState() {
     return snapshot.replica().machine().state();
+  }
+
+  /**
+   * The last change of the state that is known to have committed, and the latest term that it can
+   * be of. A change of voters ends only once its start has committed, and so has the entry before
+   * it that made a voter a spare.
+   */
+  Position lastCommittedChange() {
+    Position committed = new Position(snapshot.position().term(), committedState().index());
+    Position demotion = committed;
+    Position beforeChange = committed;
+    for (LogEntryProto entry : decodedEntries().toList()) {
+      if (entry.getConfigurationEntry().getOldPeersCount() > 0) {
+        beforeChange = demotion;
+      } else if (entry.hasConfigurationEntry()) {
+        committed = beforeChange;
+      } else if (entry.hasStateMachineLogEntry()
+          && Entry.decode(entry.getStateMachineLogEntry().getLogData().toByteArray()).request()
+              instanceof Request.MarkSpare mark
+          && mark.spare()) {
+        demotion = Position.of(TermIndex.valueOf(entry));
+      }
+    }
+    return committed;
   }
 
   /** No entry of this term or an earlier one changes this log's state after that index. */

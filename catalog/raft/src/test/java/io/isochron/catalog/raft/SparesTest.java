@@ -96,7 +96,7 @@ class SparesTest {
   @ValueSource(ints = {1, 2})
   void oldDisksThatHideTwoExchangesCostNoDelta(int oldDisks) throws IOException {
     List<String> spares = List.of(SPARE, "catalog-5");
-    try (Members members = new Members(root, THREE, 20).form()) {
+    try (Members members = new Members(root, THREE, 10_000).form()) {
       Catalog catalog = members.join("gateway-1");
       spares.forEach(
           it -> members.admin().addMember(members.node(it).asSpare(true), members.deadline()));
@@ -108,6 +108,10 @@ class SparesTest {
       }
       THREE.forEach(members::awaitRunning);
       members.commit(catalog, 1);
+      // As a follower that is level, it has all that the first spare's snapshot will.
+      members.stop("catalog-3");
+      members.start("catalog-3");
+      members.awaitRunning("catalog-3");
       for (int nth = 0; nth < spares.size(); nth++) {
         String spare = spares.get(nth);
         members.stop(THREE.reversed().get(nth));
