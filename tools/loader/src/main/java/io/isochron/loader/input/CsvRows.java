@@ -176,6 +176,7 @@ final class CsvRows implements Rows {
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
           Dates.tidy(value, field.type().kind(), dialect, () -> notation.orderFor(field, value));
       case TIME -> Dates.requireClockAlone(value, dialect);
+      case INTERVAL -> Intervals.map(field, value, this::tidy);
       case ARRAY -> MomentArrays.map(field, value, this::tidy);
       default -> value;
     };

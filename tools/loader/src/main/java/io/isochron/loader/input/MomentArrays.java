@@ -10,7 +10,7 @@ import io.isochron.core.schema.Elements;
 import io.isochron.pgvalues.PortableText;
 import java.util.function.BiFunction;
 
-/** Arrays of dates and times, each of whose elements is read as a cell would be. */
+/** Arrays of dates, times and intervals, each of whose elements is read as a cell would be. */
 final class MomentArrays {
   private static final DataType TEXTS = DataType.TEXT.array();
 
@@ -19,7 +19,9 @@ final class MomentArrays {
   /** With each element respelt. Any other array, and a malformed one, is left to COPY. */
   static String map(Field column, String array, BiFunction<String, Field, String> respell) {
     Field element = new Field(column.name(), column.type().element());
-    if (!TableColumns.isMoment(element) && element.type().kind() != DataType.Kind.TIME) {
+    if (!TableColumns.isMoment(element)
+        && element.type().kind() != DataType.Kind.TIME
+        && element.type().kind() != DataType.Kind.INTERVAL) {
       return array;
     }
     BytesVector parsed = new BytesVector(1);

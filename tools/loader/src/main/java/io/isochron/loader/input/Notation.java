@@ -3,6 +3,7 @@ package io.isochron.loader.input;
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
 import io.isochron.loader.input.Dialect.DateOrder;
 import io.isochron.loader.input.Dialect.DecimalMark;
 import java.util.HashMap;
@@ -178,20 +179,29 @@ final class Notation {
             var _ =
                 days.computeIfAbsent(column.name(), _ -> new KnownDays(true))
                     .read(value, _ -> countDate(found, column, value, place));
-          } else if (column.type().isArray()) {
-            var _ =
-                MomentArrays.map(
-                    column, value, (it, element) -> countDate(found, element, it, place));
-          } else if (TableColumns.isNumber(column)) {
-            Group group = new Group(column.name(), Numbers.spelling(value));
-            countNumber(
-                found.computeIfAbsent(group, _ -> new Tally()),
-                value,
-                witness(column, value, place));
+          } else {
+            var _ = count(found, column, value, place);
           }
         });
     tallies = found;
     return found;
+  }
+
+  /** Returns the value. */
+  private String count(
+      Map<Group, Tally> found, Field column, String value, Supplier<String> place) {
+    if (TableColumns.isMoment(column)) {
+      return countDate(found, column, value, place);
+    } else if (column.type().isArray()) {
+      return MomentArrays.map(column, value, (it, element) -> count(found, element, it, place));
+    } else if (column.type().kind() == DataType.Kind.INTERVAL) {
+      return Intervals.map(column, value, (it, amount) -> count(found, amount, it, place));
+    } else if (TableColumns.isNumber(column)) {
+      Group group = new Group(column.name(), Numbers.spelling(value));
+      countNumber(
+          found.computeIfAbsent(group, _ -> new Tally()), value, witness(column, value, place));
+    }
+    return value;
   }
 
   /** Returns the value. Only whether any date is clear matters, so a day may be counted once. */

@@ -183,7 +183,7 @@ final class ParquetColumn {
     if (value.isEmpty() || value.equals(dialect.nullText())) {
       return null;
     }
-    if (isMoment() || kind == DataType.Kind.TIME) {
+    if (isMoment() || kind == DataType.Kind.TIME || kind == DataType.Kind.INTERVAL) {
       return ofWritten(value, field);
     }
     if (kind == DataType.Kind.ARRAY) {
@@ -209,6 +209,9 @@ final class ParquetColumn {
   }
 
   private String ofWritten(String moment, Field column) {
+    if (column.type().kind() == DataType.Kind.INTERVAL) {
+      return dialect.decimal() == null ? moment : Intervals.map(column, moment, numbers::tidy);
+    }
     notation.witness(column, moment, place);
     return TableColumns.isMoment(column)
         ? Dates.tidy(moment, column.type().kind(), dialect, () -> null)

@@ -13,6 +13,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,19 +32,23 @@ class CellReadingsTest {
               new Field("day", DataType.DATE),
               new Field("seen", DataType.TIMESTAMP),
               new Field("sent", DataType.TIMESTAMPTZ),
+              new Field("took", DataType.INTERVAL),
+              new Field("laps", DataType.INTERVAL.array()),
               new Field("blob", DataType.BYTEA)));
 
   @TempDir Path folder;
 
   private ZoneId zone = ZoneOffset.UTC;
   private boolean asWritten;
+  private Dialect.@Nullable DecimalMark decimal;
 
   private String load(String columns, @Nullable DateOrder order, String text) throws Exception {
     Path file =
         Files.writeString(folder.resolve("f.csv"), text.replace('~', '\n').replace('^', '\t'));
     List<String> names = List.of(columns.split(","));
     Dialect dialect =
-        new Dialect(false, names, 0, UTF_8, null, null, null, null, null, order, zone, asWritten);
+        new Dialect(
+            false, names, 0, UTF_8, null, null, null, null, decimal, order, zone, asWritten);
     return Reading.of(TABLE, List.of(file), dialect)
         .rows()
         .strip()
@@ -251,5 +256,34 @@ class CellReadingsTest {
       asWritten = true;
       assertThat(load("id," + column, null, "1," + cell)).isEqualTo("1^" + takenAsWritten);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+          """
+      COMMA ! took ! 1;1.500 hours              ! 1^1500:00:00
+      COMMA ! took ! 1;"2 days -1,5 hours"      ! 1^2 days -01:30:00
+      COMMA ! took ! 1;00:00:12.500             ! 1^00:00:12.5
+      COMMA ! took ! 1;PT1.500S                 ! 1^00:00:01.5
+      COMMA ! laps ! 1;{1.500 min,2 min}        ! 1^{25:00:00,00:02:00}
+      POINT ! took ! 1;1.500 hours              ! 1^01:30:00
+      POINT ! took ! 1;"1,500 hours"            ! 1^1500:00:00
+            ! took ! 1,1.500 hours              ! 1^01:30:00
+            ! took ! 1;1.500 hours~2;0.25 hours ! 1^01:30:00~2^00:15:00
+            ! laps ! 1;{1.500 min,0.5 min}      ! 1^{00:01:30,00:00:30}
+      """)
+  void anIntervalsAmountsHaveTheLoadsDecimalMark(
+      Dialect.@Nullable DecimalMark decimal, String column, String text, String stored)
+      throws Exception {
+    this.decimal = decimal;
+    assertThat(load("id," + column, null, text)).isEqualTo(stored);
+  }
+
+  @Test
+  void anAmountThatNothingSettlesIsRefused() {
+    assertThatThrownBy(() -> load("id,took", null, "1;1.500 hours"))
+        .hasMessageContaining("--decimal");
   }
 }
