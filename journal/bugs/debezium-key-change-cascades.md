@@ -6,7 +6,7 @@
 
 **Fix.** In a table whose delete actions reach such rows, an `UPDATE` of the key precedes the two halves (`KeyMoves`). A delta that would end between them is cut again. If the row still has its old key at the delete, `ingest` stops.
 
-**Left.** It knows only the foreign keys of tables that its user can see.
+`pg_constraint` omits the foreign keys of tables that the user cannot see. So the gateway itself says whether a table's deletes reach that far (`ForeignKeyTies`, tested in `RolesTest`). A gateway of format 3 cannot.
 
 **Test.** `FeedsTest.aChangeOfKeySetsOffNoDeleteOfRowsThatTheSourceKeeps`.
 

@@ -6,6 +6,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.EnumType;
+import io.isochron.executor.plan.Types;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.PlanCache;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -111,21 +113,31 @@ final class NamedStatements {
     } else if (types.isEmpty()) {
       return Parameters.NONE;
     }
-    String sql =
-        IntStream.range(0, types.size())
-            .mapToObj(
-                i -> "(" + execute.arguments().get(i).text() + ")::" + onAnyPath(types.get(i)))
-            .collect(Collectors.joining(", ", "SELECT ", ""));
     Snapshot snapshot = new Snapshot(session, Parameters.NONE).forQuery();
-    CompiledPlan plan =
-        plan(
-            new Statement.Query(new Source(sql, 0)),
-            List.of(),
-            session.settings().zone(),
-            snapshot);
+    List<ResultColumn> given = selecting(execute, _ -> "", snapshot).columns();
+    for (int i = 0; i < types.size(); i++) {
+      DataType type = given.get(i).type();
+      // A string or a NULL with no type has become text.
+      if (!Types.isText(type.scalar().kind()) && !Types.convertsOnAssignment(type, types.get(i))) {
+        throw SqlState.TYPE_MISMATCH.error(
+            "parameter $%d is of type %s but its argument is of type %s; cast the argument"
+                .formatted(i + 1, types.get(i), type));
+      }
+    }
+    CompiledPlan plan = selecting(execute, i -> "::" + onAnyPath(types.get(i)), snapshot);
     try (RowSource values = new Queries(session, snapshot, Parameters.NONE).select(plan).source()) {
       return new Parameters(types, requireNonNull(values.next()).columns());
     }
+  }
+
+  private CompiledPlan selecting(
+      Statement.Execute execute, IntFunction<String> cast, Tables tables) {
+    String sql =
+        IntStream.range(0, execute.arguments().size())
+            .mapToObj(i -> "(" + execute.arguments().get(i).text() + ")" + cast.apply(i))
+            .collect(Collectors.joining(", ", "SELECT ", ""));
+    return plan(
+        new Statement.Query(new Source(sql, 0)), List.of(), session.settings().zone(), tables);
   }
 
   /** Blocks. */

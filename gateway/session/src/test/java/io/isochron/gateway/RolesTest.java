@@ -134,4 +134,41 @@ class RolesTest extends WithUsers {
     one.run("GRANT USAGE ON SEQUENCE #_s_id_seq TO #_ann");
     assertThat(ann.run(last)).isEqualTo("1");
   }
+
+  @Test
+  void soDoesLastval() throws SQLException {
+    one.run("CREATE SEQUENCE #_q; GRANT USAGE ON SEQUENCE #_q TO #_ann");
+    ann.run("SELECT nextval('#_q')");
+    assertThat(ann.run("SELECT lastval()")).isEqualTo("1");
+    one.run("REVOKE USAGE ON SEQUENCE #_q FROM #_ann");
+    ann.refuses(SqlState.NOT_PERMITTED, "SELECT lastval()");
+    one.run("GRANT SELECT ON SEQUENCE #_q TO #_ann");
+    assertThat(ann.run("SELECT lastval()")).isEqualTo("1");
+  }
+
+  @Test
+  void whoeverMayInsertMaySkipConflictsAndAskForTheNumber() throws SQLException {
+    one.run("CREATE TABLE #_s (id SERIAL PRIMARY KEY, n INT); GRANT INSERT ON #_s TO #_ann");
+    ann.run("INSERT INTO #_s (n) VALUES (7) ON CONFLICT (id) DO NOTHING");
+    assertThat(ann.run("SELECT lastval()")).isEqualTo("1");
+  }
+
+  @Test
+  void aWriterLearnsHowFarItsDeletesReachInTablesThatItCannotSee() throws SQLException {
+    String far =
+        "SELECT count(*) FROM pg_catalog.isochron_relations WHERE deletes_reach_far AND oid = '#_p'::regclass";
+    one.run("CREATE TABLE #_p (id INT PRIMARY KEY, code INT UNIQUE); GRANT WRITE ON #_p TO #_ann");
+    one.run("CREATE TABLE #_c (id INT PRIMARY KEY, p INT REFERENCES #_p ON DELETE CASCADE)");
+    assertThat(ann.run(far)).isEqualTo("0");
+    for (String key : List.of("#_c ON DELETE CASCADE", "#_p (code) ON DELETE SET NULL")) {
+      one.run("CREATE TABLE #_g (n INT REFERENCES " + key + ")");
+      ann.run("BEGIN; LOCK TABLE #_p");
+      assertThat(ann.run("SELECT * FROM pg_catalog.isochron_relations"))
+          .doesNotContain(table + "_g");
+      assertThat(ann.run(far)).isEqualTo("1");
+      ann.run("ROLLBACK");
+      one.run("DROP TABLE #_g");
+      assertThat(ann.run(far)).isEqualTo("0");
+    }
+  }
 }

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VolatileCallsTest extends GatewayTest {
   @ParameterizedTest
@@ -57,5 +58,26 @@ class VolatileCallsTest extends GatewayTest {
           SELECT count(DISTINCT (SELECT r FROM w WHERE b > 0)) FROM generate_series(1, 3) b))
         FROM generate_series(1, 2) a""";
     assertThat(one.run(distinctDraws)).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it is drawn before the sort", withExceptions = AssertionError.class)
+  void aWindowFunctionsArgumentIsDrawnInTheWindowsOrder() throws SQLException {
+    one.run("CREATE SEQUENCE #_lag");
+    assertThat(
+            one.run(
+                "SELECT lag(nextval('#_lag')) OVER (ORDER BY n) FROM (VALUES (3), (1), (2)) v (n) ORDER BY n"))
+        .isEqualTo("null;1;2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the subquery runs before the CASE",
+      withExceptions = AssertionError.class)
+  void aSubqueryInABranchThatNoRowTakesDrawsNothing() throws SQLException {
+    one.run("CREATE SEQUENCE #_idle");
+    one.run("CREATE TABLE #_few (n INT PRIMARY KEY); INSERT INTO #_few VALUES (1), (2)");
+    one.run("SELECT CASE WHEN n > 5 THEN (SELECT nextval('#_idle')) END FROM #_few");
+    assertThat(one.run("SELECT nextval('#_idle')")).isEqualTo("1");
   }
 }

@@ -55,6 +55,13 @@ class WrittenMeaningTest extends GatewayTest {
           REAL DEFAULT 0.3                    | 0.3    | FLOAT8         | 0.3
           REAL DEFAULT '0.3'                  | 0.3    | FLOAT8         | 0.30000001192092896
           INT DEFAULT 2.6                     | 3      | NUMERIC        | 2.6
+          VARCHAR(2) DEFAULT 'b   '           | "b "   | TEXT           | "b   "
+          TEXT DEFAULT 'b   '                 | "b   " | VARCHAR(2)     | "b "
+          TEXT DEFAULT 'b   '                 | "b   " | VARCHAR(2);TEXT | "b   "
+          TIME(0)[] DEFAULT '{01:02:03.4}'    | {01:02:03} | TIME(3)[]  | {01:02:03.4}
+          TIME DEFAULT INTERVAL '26 hours'    | 02:00:00 | INTERVAL     | 26:00:00
+          DATE DEFAULT TIMESTAMP '2021-03-04 05:06' | 2021-03-04 | TIMESTAMP | 2021-03-04 05:06:00
+          TIMESTAMP DEFAULT '2021-03-04 05:06' | 2021-03-04 05:06:00 | DATE;TIMESTAMP | 2021-03-04 05:06:00
           """)
   void aDefaultIsConvertedFromWhatWasWritten(
       String column, String before, String types, String after) throws Exception {

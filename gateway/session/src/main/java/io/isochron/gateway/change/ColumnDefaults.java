@@ -84,13 +84,14 @@ final class ColumnDefaults {
   }
 
   /**
-   * The type in which a column's constant default is kept. Its decimals are rounded at each use, as
-   * in PostgreSQL, so that they come back if the column gets more digits.
+   * The type in which a column's constant default is kept. Its decimals are rounded and its blanks
+   * cut at each use, as in PostgreSQL, so that they come back if the column gets more room.
    */
   static DataType unrounded(DataType type) {
-    return type.hasSeconds() || type.scalar().kind() == DataType.Kind.DECIMAL
-        ? type.unlimited()
-        : type;
+    return switch (type.scalar().kind()) {
+      case TIME, TIMESTAMP, TIMESTAMPTZ, DECIMAL, VARCHAR -> type.unlimited();
+      default -> type;
+    };
   }
 
   /** Whether a default always has the same value. */
@@ -98,16 +99,22 @@ final class ColumnDefaults {
     return ExprTrees.walk(value).noneMatch(Expr.SessionCall.class::isInstance);
   }
 
-  /** Whether a constant is a number that its assignment changes, as 0.1 for a REAL. */
+  /** Whether a constant loses something by its assignment, as 0.1 for a REAL. */
   static boolean rounds(SessionState session, Expr assigned) {
     if (!(assigned instanceof Expr.Cast(Expr written, DataType type, boolean explicit))
-        || explicit
-        || !isNumber(written.type())
-        || !isNumber(type)) {
+        || explicit) {
       return false;
+    }
+    if (!isNumber(written.type()) || !isNumber(type)) {
+      return isPartOf(type.scalar().kind(), written.type().scalar().kind());
     }
     Expr differs = Exprs.compare(Comparison.DISTINCT, written, assigned);
     return ((LongVector) Expressions.compute(session, differs, 1)).get(0) != 0;
+  }
+
+  private static boolean isPartOf(DataType.Kind part, DataType.Kind whole) {
+    return (part == DataType.Kind.DATE || part == DataType.Kind.TIME)
+        && (whole == DataType.Kind.TIMESTAMP || whole == DataType.Kind.INTERVAL);
   }
 
   private static boolean isNumber(DataType type) {

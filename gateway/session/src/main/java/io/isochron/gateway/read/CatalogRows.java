@@ -17,7 +17,6 @@ import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.DataType;
 import io.isochron.pgvalues.PgTypes;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,18 +68,11 @@ record CatalogRows(CatalogObjects objects) {
   }
 
   Stream<List<@Nullable Object>> relations() {
-    Set<Integer> joined = new HashSet<>();
-    for (Table table : objects.state().tables().values()) {
-      for (Constraint.ForeignKey key : table.schema().constraints(Constraint.ForeignKey.class)) {
-        if (table.droppedAt() == 0) {
-          joined.addAll(List.of(table.id(), key.parent()));
-        }
-      }
-    }
-    return objects.all().map(it -> relation(it, joined));
+    ForeignKeyTies ties = ForeignKeyTies.among(objects.state().tables());
+    return objects.all().map(it -> relation(it, ties));
   }
 
-  private List<@Nullable Object> relation(CatalogRelation it, Set<Integer> joinedByKeys) {
+  private List<@Nullable Object> relation(CatalogRelation it, ForeignKeyTies ties) {
     Table table = it.source() instanceof CatalogRelation.OfTable source ? source.table() : null;
     List<Constraint> rules = table == null ? List.of() : table.schema().constraints();
     Map<String, List<Right>> given = given(it.kind().equals("i") ? null : it.thing());
@@ -97,7 +89,8 @@ record CatalogRows(CatalogObjects objects) {
             ? null
             : Privileges.list(it.kind().equals("S") ? "s" : "r", objects.owner(it), true, given),
         table != null && !objects.indexesOf(table.id()).isEmpty(),
-        table != null && joinedByKeys.contains(table.id()),
+        table != null && ties.joined().contains(table.id()),
+        table != null && ties.deletingFar().contains(table.id()),
         rules.stream().filter(Constraint.Check.class::isInstance).count());
   }
 

@@ -94,12 +94,19 @@ public record VolatileCalls(SessionState session) {
                       .sequences()
                       .current(find(session.fresh(), name(in, row), Right.USAGE, Right.SELECT)));
       case SETVAL -> each(in, row -> set(in, row));
-      case LASTVAL -> each(in, _ -> session.sequences().last());
+      case LASTVAL -> each(in, _ -> last());
       case RANDOM -> each(in, _ -> Double.doubleToLongBits(scheduler.random().nextDouble()));
       case CLOCK_TIMESTAMP -> each(in, _ -> micros());
       case GEN_RANDOM_UUID -> randomUuids(in.count());
       case SYS_NEW_ROW -> rowIds(in.count());
     };
+  }
+
+  private long last() {
+    String name = VolatileFunction.BY_ID + session.sequences().last().id();
+    return session
+        .sequences()
+        .current(find(session.freshForStatement(), name, Right.USAGE, Right.SELECT));
   }
 
   private long micros() {

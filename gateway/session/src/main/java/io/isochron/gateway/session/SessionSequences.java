@@ -114,13 +114,13 @@ public final class SessionSequences {
     return value;
   }
 
-  public long last() {
-    return current(
-        atHand()
-            .sequences()
-            .find(lastUsed)
-            .orElseThrow(
-                () -> SqlState.UNAVAILABLE.error("lastval is not yet defined in this session")));
+  /** The one from which the session has drawn last. */
+  public Sequence last() {
+    return atHand()
+        .sequences()
+        .find(lastUsed)
+        .orElseThrow(
+            () -> SqlState.UNAVAILABLE.error("lastval is not yet defined in this session"));
   }
 
   /** Whether a {@link #repeatable} statement has been given a number. */

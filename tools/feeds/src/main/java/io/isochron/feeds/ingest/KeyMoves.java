@@ -59,15 +59,16 @@ final class KeyMoves {
 
   /** Whether a delete's actions reach further than the rows that refer to the table's key. */
   static boolean areNeededIn(WireConnection connection, String sqlName) throws SQLException {
+    // A gateway of format 3 does not tell, so there any action that the user can see counts.
+    boolean tells =
+        connection.describe("SELECT * FROM pg_catalog.isochron_relations").stream()
+            .anyMatch(it -> it.name().equals("deletes_reach_far"));
+    String found =
+        tells
+            ? "pg_catalog.isochron_relations WHERE deletes_reach_far AND oid"
+            : "pg_constraint WHERE confdeltype IN ('c', 'n', 'd') AND confrelid";
     return !connection
-        .run(
-            """
-            SELECT 1 FROM pg_constraint JOIN pg_index ON indexrelid = conindid
-            WHERE confrelid = %s::regclass AND confdeltype IN ('c', 'n', 'd')
-              AND (NOT indisprimary OR confdeltype = 'c'
-                AND conrelid IN (SELECT confrelid FROM pg_constraint WHERE confdeltype IN ('c', 'n', 'd')))
-            """
-                .formatted(Sql.literal(sqlName)))
+        .run("SELECT 1 FROM %s = %s::regclass".formatted(found, Sql.literal(sqlName)))
         .isEmpty();
   }
 

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.JsonParser;
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.schema.DataType;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -115,5 +117,22 @@ class DecodersTest {
     return lines
         .map(it -> new String(it.csv(), UTF_8))
         .collect(Collectors.groupingBy(it -> Integer.valueOf(it.substring(0, it.indexOf(',')))));
+  }
+
+  @Test
+  void withNoSchemaAnArraysTimesHaveTheUnitOfItsElements() throws IOException {
+    assertThat(thousandAs(DataType.TIME.withSecondDigits(3))).isEqualTo("{\"00:00:01\"}");
+    assertThat(thousandAs(DataType.TIME)).isEqualTo("{\"00:00:00.001\"}");
+    assertThat(thousandAs(DataType.TIMESTAMP.withSecondDigits(0)))
+        .isEqualTo("{\"1970-01-01 00:00:01\"}");
+    assertThat(thousandAs(DataType.TIMESTAMP)).isEqualTo("{\"1970-01-01 00:00:00.001\"}");
+  }
+
+  private static String thousandAs(DataType element) throws IOException {
+    try (JsonParser parser = JsonDecoder.JSON.createParser("[1000]")) {
+      parser.nextToken();
+      DebeziumValues values = new DebeziumValues(new Ingest.Connector(null, null, false));
+      return requireNonNull(values.read(parser, element.array(), null));
+    }
   }
 }
