@@ -260,11 +260,13 @@ final class Retyping {
     var _ = StoredExpressions.condition(condition, Expressions.types(read));
   }
 
-  /** A child's trailing blanks begin to count when its parent is no longer a CHAR. */
+  /**
+   * A child's trailing blanks or last digits count once its parent is no longer a CHAR or a REAL.
+   */
   private void validateChild(Reference reference, boolean inPlace, Column column) {
     if (inPlace
-        && old.type().kind() == DataType.Kind.CHAR
-        && column.type().kind() != DataType.Kind.CHAR) {
+        && (old.type().kind() == DataType.Kind.CHAR && column.type().kind() != DataType.Kind.CHAR
+            || old.type().equals(DataType.REAL) && !column.type().equals(DataType.REAL))) {
       Checks.lockChild(session, reference.child().id(), reference.key())
           .ifPresent(it -> validate(it.child(), it.key(), false));
     } else {

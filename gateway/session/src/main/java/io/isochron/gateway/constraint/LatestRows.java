@@ -254,7 +254,7 @@ public final class LatestRows implements AutoCloseable {
     int count = values.rows.count();
     int done = count > MOST_LOOKUPS ? 0 : lookUp(scan, held, values, unchanged);
     if (done < count) {
-      Values rest = new Values(values.types, values.rows.slice(done, count));
+      Values rest = new Values(values.types, values.rows.slice(done, count), values.areOfChildren);
       run(join(scan, held, rest), given(rest), this::committed).drain(unchanged);
     }
   }
@@ -373,13 +373,16 @@ public final class LatestRows implements AutoCloseable {
                 i ->
                     Exprs.compare(
                         Comparison.EQUAL,
-                        paddedAs(child.get(i), parent.get(i).type()),
+                        comparedAs(child.get(i), parent.get(i).type()),
                         parent.get(i)))
             .toList());
   }
 
-  /** Trailing blanks count unless the parent's type is CHAR. */
-  private static Expr paddedAs(Expr value, DataType parent) {
+  /** An exact number is rounded for a REAL parent. Trailing blanks count unless that is a CHAR. */
+  private static Expr comparedAs(Expr value, DataType parent) {
+    if (parent.equals(DataType.REAL) && value.type().kind() != DataType.Kind.DOUBLE) {
+      return Exprs.coerce(value, parent);
+    }
     boolean isPadded = parent.kind() == DataType.Kind.CHAR;
     return isPadded == (value.type().kind() == DataType.Kind.CHAR)
         ? value

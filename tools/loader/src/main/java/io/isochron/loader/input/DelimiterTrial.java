@@ -33,6 +33,8 @@ record DelimiterTrial(List<@Nullable Field> fields) {
     return switch (field.type().kind()) {
       case TEXT, VARCHAR, CHAR, BYTEA, JSON, JSONB, ARRAY -> true;
       case DATE, TIMESTAMP, TIMESTAMPTZ -> Dates.looksLikeOne(cell);
+      case INTERVAL ->
+          cell.chars().noneMatch(mark -> mark != ',' && CsvHead.DELIMITERS.indexOf(mark) >= 0);
       default -> TableColumns.isNumber(field) && Numbers.looksLikeOne(cell);
     };
   }
