@@ -12,6 +12,7 @@ Three tests had failed by chance: `OldCatalogFolderTest`, and the fault tests `b
 | Every cluster sizes itself for the whole machine | Not changed |
 | Programs were installed inside timed tests | A class installs its clients before its tests begin |
 | A real thread could derail a simulated world | [Its monitors are waited for within the step](bugs/real-thread-derails-simulation.md) |
+| An `INSERT` into the embedded ClickHouse could wait for ever | [Its input is closed](bugs/embedded-clickhouse-waits-on-its-input.md) |
 | The end of the output did not name the failed test | `./isochron test` repeats the failures last |
 | `StandbyTest` took a trailing consumer for a standby that had lost its history | It waits until the first delta that the standby missed is given up |
 
@@ -20,7 +21,4 @@ It found `power-cuts` weaker while that ran only with `start_with_member_absent`
 
 `OldCatalogFolderTest` passed ten of ten runs at 3d77b3ce, beside other clusters and builds. The load average was 80 to 430, where the suite alone reaches about 170. The two fault tests have not had their ten runs.
 
-Two failures have no known cause. Each was seen once:
-
-- One `INSERT` of `EmbeddedClickHouseTest` got no answer in 60 s. A million like requests to a plain HTTP server, and 34,000 to the embedded engine, all had answers.
-- `Process.onExit().join()` never returned for a dead process in `FeedsTest`, at a load of 300.
+One failure has no known cause, and was seen once: `Process.onExit().join()` never returned for a dead process in `FeedsTest`, at a load of 300.

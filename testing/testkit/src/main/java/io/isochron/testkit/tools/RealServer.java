@@ -64,6 +64,8 @@ public abstract class RealServer implements AutoCloseable {
             .redirectOutput(log.toFile())
             .start();
     process = started;
+    // At each INSERT the embedded ClickHouse looks for rows on its input, and may block there.
+    started.getOutputStream().close();
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (!Files.readString(log).contains(readyLine())) {
       if (!started.isAlive() || System.nanoTime() - deadline > 0) {
