@@ -4,6 +4,6 @@
 
 **Cause.** The statement creates its table and then plans an `INSERT` from the query's text, where the new table hid its namesake.
 
-**Fix.** That name keeps the meaning that it had when the query was first planned.
+**Fix.** That name keeps the meaning that it had when the query was first planned. A second tester found that this left out sequences, and they count now too.
 
 **Test.** `MigrationStepsTest.aNewTableIsFilledFromTheNamesakeThatItWillHide`.

@@ -8,4 +8,6 @@
 
 **Cost.** That also refuses a delta whose two columns had nothing to do with each other. `RESTORE` still takes it.
 
+A move into a column that was there before, or into another table, is still undone as the manual says: each column gets its earlier value, and the dropped one stays dropped. Its values are in the history.
+
 **Tests.** `MigrationStepsTest.aMoveOfRowsBehindAViewOfTheOldNameIsNotReverted` and `norIsAMoveOfValuesIntoAnotherColumn`.

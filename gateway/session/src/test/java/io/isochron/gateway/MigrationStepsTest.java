@@ -81,6 +81,25 @@ class MigrationStepsTest extends GatewayTest {
   }
 
   @Test
+  void thatNamesakeMayBeASequence() throws SQLException {
+    one.run("CREATE SEQUENCE #_q START 7; CREATE TEMP TABLE #_q AS SELECT last_value FROM #_q");
+    assertThat(one.run("TABLE #_q")).isEqualTo("7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INDEX #_i RENAME", "TABLE # RENAME CONSTRAINT #_i"})
+  void aCheckAndAnIndexOfOneNameKeepTheirOwnComments(String renaming) throws SQLException {
+    one.run(
+        "CREATE INDEX #_i ON # (n); COMMENT ON INDEX #_i IS '#_index';"
+            + "ALTER TABLE # ADD CONSTRAINT #_i CHECK (n > 0); COMMENT ON CONSTRAINT #_i ON # IS '#_check'");
+    one.run("ALTER " + renaming + " TO #_j");
+    assertThat(
+            one.run(
+                "SELECT count(*) FROM pg_description WHERE description IN ('#_index', '#_check')"))
+        .isEqualTo("2");
+  }
+
+  @Test
   void defaultPrivilegesHoldTheirSchemaUntilTheyCommit() throws SQLException {
     String grant =
         "ALTER DEFAULT PRIVILEGES FOR USER #_ann IN SCHEMA #_s GRANT SELECT ON TABLES TO #_bob";

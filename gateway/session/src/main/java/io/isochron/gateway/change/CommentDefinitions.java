@@ -7,6 +7,8 @@ import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.User;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Constraint;
+import io.isochron.gateway.constraint.Violations;
 import io.isochron.gateway.read.CatalogObjects;
 import io.isochron.gateway.read.CatalogRelation;
 import io.isochron.gateway.read.ReadRules;
@@ -53,10 +55,15 @@ public final class CommentDefinitions {
 
   /** What gives an index or a constraint its comments back, once it has been renamed. */
   static List<Command.SetComment> following(
-      CatalogState before, Table table, String from, String to) {
+      CatalogState before, Table table, Comment.Part part, String from, String to) {
+    boolean isBoth =
+        from.equals(Violations.keyName(before, table))
+            || table.schema().constraint(from).orElse(null) instanceof Constraint.Unique;
+    List<Comment.Part> parts =
+        isBoth ? List.of(Comment.Part.INDEX, Comment.Part.CONSTRAINT) : List.of(part);
     Securable thing = Securable.table(table.id());
     return before.comments().getOrDefault(thing, List.of()).stream()
-        .filter(it -> it.isOn(Comment.Part.INDEX, from) || it.isOn(Comment.Part.CONSTRAINT, from))
+        .filter(it -> parts.contains(it.part()) && it.name().equals(from))
         .map(
             it ->
                 new Command.SetComment(thing, table.name(), new Comment(it.part(), to, it.text())))

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConstraintChange;
+import io.isochron.catalog.state.Comment;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -213,7 +214,7 @@ final class ConstraintDefinitions {
 
   private void rename(String from, String to) {
     List<Command.SetComment> comments =
-        CommentDefinitions.following(held.state(), held.table(), from, to);
+        CommentDefinitions.following(held.state(), held.table(), Comment.Part.CONSTRAINT, from, to);
     if (isKey(from) || named(from) instanceof Constraint.Unique) {
       renameIndexed(from, to);
     } else {

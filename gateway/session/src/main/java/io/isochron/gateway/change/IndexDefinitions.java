@@ -3,6 +3,7 @@ package io.isochron.gateway.change;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Comment;
 import io.isochron.catalog.state.Index;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
@@ -119,7 +120,10 @@ public final class IndexDefinitions {
                   new Command.DropIndexes(List.of(name)),
                   new Command.CreateIndex(table.id(), to, columns, index.where())));
     }
-    session.definitions().submit(CommentDefinitions.following(state, table, bare, statement.to()));
+    session
+        .definitions()
+        .submit(
+            CommentDefinitions.following(state, table, Comment.Part.INDEX, bare, statement.to()));
     return new Result.Completed("ALTER INDEX");
   }
 

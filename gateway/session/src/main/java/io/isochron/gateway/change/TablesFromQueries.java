@@ -101,7 +101,7 @@ public final class TablesFromQueries {
         || reference.ofType()
         || !reference.name().name().equals(created.name())
         || found == null
-        || !(found instanceof Tables.Stored || state.views().containsKey(found.name()))) {
+        || !(found instanceof Tables.Stored || state.hasRelation(found.name()))) {
       return reference;
     }
     return new Tables.Reference(
