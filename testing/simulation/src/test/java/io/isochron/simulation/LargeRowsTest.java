@@ -19,12 +19,14 @@ import io.isochron.engine.Scan;
 import io.isochron.nodeapi.ReadCalls;
 import io.isochron.nodeapi.StageCalls;
 import io.isochron.testkit.sim.SimProcess;
+import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +152,35 @@ class LargeRowsTest {
               .allMatch(StoredRow::exists);
         });
     assertThat(Collections.max(held)).isLessThan(2L * ReadCalls.Lookup.MOST_BYTES);
+  }
+
+  @Test
+  void aListOfKeysFindsAllItsLongRowsWhetherNewOrArchived() {
+    SimWorld world = new SimWorld(1);
+    SimCluster cluster = new SimCluster(world, Plant.NONE);
+    world.run(
+        Duration.ofMinutes(20),
+        clock -> {
+          cluster.nodes.forEach(cluster::start);
+          clock.sleep(Duration.ofSeconds(1));
+          cluster.log.elect();
+          SqlClient sql = new SqlClient(new Sessions(cluster, clock, new Ledger()));
+          List<String> keys = IntStream.rangeClosed(1, 40).mapToObj(Integer::toString).toList();
+          String read =
+              "SELECT rtrim(v, 'x') FROM t %s WHERE k IN ("
+                  + String.join(",", keys)
+                  + ") ORDER BY k";
+          sql.run(
+              "CREATE TABLE t (k INT PRIMARY KEY, v TEXT) WITH (shards = 1, engines = 'row,column')");
+          sql.run(
+              "UPSERT INTO t SELECT k, k || repeat('x', k / 26 * 1000000) FROM generate_series(1, 40) k");
+          assertThat(sql.run(read.formatted(""))).isEqualTo(keys);
+
+          sql.run("DELETE FROM t");
+          sql.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA 3");
+          clock.sleep(Duration.ofSeconds(30));
+          assertThat(sql.run(read.formatted("FOR SYSTEM_TIME AS OF DELTA 2"))).isEqualTo(keys);
+        });
   }
 
   private static Copy weighed(Copy copy, List<Long> bytes) {
