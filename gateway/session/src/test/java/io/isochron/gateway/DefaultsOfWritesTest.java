@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows get the defaults that they would if the write's changes were made one after another. */
 class DefaultsOfWritesTest extends GatewayTest {
@@ -112,5 +113,16 @@ class DefaultsOfWritesTest extends GatewayTest {
     part(write, 0).run("UPSERT INTO #s (id) VALUES (1)");
     part(write, 1).run("SET TimeZone = 'UTC'; UPSERT INTO #s (id) VALUES (2)");
     assertThat(one.run("COMMIT; SELECT DISTINCT at FROM #s")).isEqualTo(began);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the plan draws a batch's numbers before the writer computes the other defaults",
+      withExceptions = AssertionError.class)
+  void aDefaultReadsTheNumberThatItsStatementDrewForTheSameRow() throws SQLException {
+    one.run(
+        "CREATE SEQUENCE #_s; CREATE TABLE #_t (id INT PRIMARY KEY, ref INT DEFAULT currval('#_s'))");
+    one.run("INSERT INTO #_t (id) SELECT nextval('#_s') FROM generate_series(1, 2)");
+    assertThat(one.run("TABLE #_t ORDER BY id")).isEqualTo("1,1;2,2");
   }
 }

@@ -64,7 +64,8 @@ class SparesTest {
 
       members.start(dead);
       members.await(
-          "it has dropped its log", () -> members.status(dead).orElseThrow().log() == null);
+          "it has dropped its log",
+          () -> members.status(dead).filter(it -> it.log() == null).isPresent());
       members.stop(SPARE);
       awaitSpare(members, catalog, SPARE);
       members.stop(without(THREE, dead).getFirst());
@@ -120,7 +121,8 @@ class SparesTest {
       }
       members.startBeside("catalog-2", Members.FIVE);
       members.await(
-          "it has dropped its log", () -> members.status("catalog-2").orElseThrow().log() == null);
+          "it has dropped its log",
+          () -> members.status("catalog-2").filter(it -> it.log() == null).isPresent());
       long deltas = members.commit(catalog, 1);
       members.stop("gateway-1");
       members.stopAll(Members.FIVE);
