@@ -26,30 +26,28 @@ Many faults had been written down as limits, or as leads that nobody had tried. 
 | `load` reads thousands as fractions, though other values show the doubt | [Entry](bugs/load-thousands-beside-whole-numbers.md) |
 | A snapshot takes over a real server's rows from an original that has run since, or a running node serves a snapshot's rows | [Entry](bugs/snapshot-takes-over-idle-original.md) |
 | A connection's inbox is read off its event loop | [Entry](bugs/inbox-read-off-its-loop.md) |
+| Reads wait for an election after an entry that is no commit | [Entry](bugs/reads-wait-for-an-election.md) |
+| Without a majority, a past time cannot be read | [Entry](bugs/past-time-needs-a-majority.md) |
+| A table's stages are never released if a second zone lacks its engines | [Entry](bugs/second-zone-without-the-tables-engines.md) |
+| The state grows with each election | [Entry](bugs/state-grows-with-elections.md) |
+| No shard moves off a full node | [Entry](bugs/no-shard-leaves-a-full-node.md) |
+| Queries queue behind one that waits for a move of history | [Entry](bugs/queries-queue-behind-a-move.md) |
+| The versions of one long row get 53200 on a small node | [Entry](bugs/versions-of-one-key-outgrow-a-node.md) |
+| A list of keys holds all the long rows that follow short ones | [Entry](bugs/list-of-keys-fills-a-heap.md) |
+| A standby that is promoted far behind has a narrow sequence behind its rows | [Entry](bugs/lagging-standby-sequence-behind-rows.md) |
+| A node that starts takes a snapshot's delta for its own | [Entry](bugs/starting-node-takes-snapshots-delta.md) |
 
 ## Open, with a test that is expected to fail
 
-| Fault | A fix would need | Test |
+| Fault | What was tried | Test |
 | --- | --- | --- |
-| Without a majority, one dead gateway ends reads of named deltas | `REVOKE` to wait for most nodes | `NoMajorityTest` |
-| Without a majority, a past time cannot be read | Gateways to keep the stamps of deltas | `NoMajorityTest` |
-| A purge frees nothing while a member is down | Giving up that member's folder for recoveries, as a node that is short of room does | `FullNodeTest` |
-| No shard moves off a full node | Placement by sizes | `FullNodeTest` |
-| The state grows with each election | A bound on how old a returning disk may be | `LineageTest` |
-| A table's stages are never released if a second zone lacks its engines | A copy there in another engine. Releasing them would leave acknowledged writes in one zone | `ZoneLossTest` |
-| Queries queue behind one that waits for a move of history | A line that small scans can pass without starving large ones | `RunningScanTest` |
-| The versions of one long row get 53200 on a small node | Scans that resume within a key | `LookupMemoryTest` |
-| A list of keys holds all the long rows that follow short ones | A limit of bytes on every engine's lookup | `LargeRowsTest` |
-| Reads wait for an election after an entry that is no commit | Members to say what the ends of their logs hold | `FreshnessTest` |
-| A statement gets 0A000 if its table is altered after its description | A lock for each reader | `DescribedColumnsTest` |
+| Without a majority, one dead gateway ends reads of named deltas | [Passing over it](old-deltas-without-a-majority.md#with-a-dead-gateway) served a dropped view | `NoMajorityTest` |
+| A purge frees nothing while a member is down | [Freeing it](space-while-a-member-is-down.md) leaves that member's folder unfit for a recovery | `FullNodeTest` |
+| A statement gets 0A000 if its table is altered after its description | A query under snapshot isolation now reads its Parse's delta. The rest needs a lock for each Parse, which was not tried | `DescribedColumnsTest` |
+| `load --watch` saves half of a file that it never saw growing | [It looks like a finished one](limits-of-copies.md) | `IntakeTest` |
+| A snapshot takes over the rows of an original that has not run since | [It looks like the original](limits-of-copies.md) | `CopiedClusterTest` |
 
-No fix of those was attempted. These are what a fix above has left:
-
-| Fault | Test |
-| --- | --- |
-| A standby that is promoted far behind has a narrow sequence behind its rows | `ReplayedDefinitionsTest` |
-| `load --watch` saves half of a file that it never saw growing | `IntakeTest` |
-| A snapshot takes over the rows of an original that has not run since, or a node that starts takes a snapshot's delta for its own | `CopiedClusterTest` |
+[The guarantees are compared](guarantees-compared.md) with those of format 2.
 
 A cluster that is still at version 3 can show a commit that is in one zone, counts on a full engine node in `could_lose`, and forgets an unconfirmed fence if the node that sent it dies.
 Its older nodes could not read what the fixes send. That has no test.
@@ -103,6 +101,11 @@ These ways round were weighed, and each breaks another promise:
 | One operation on a long number cannot be interrupted | The digits are bounded, and such queries [ended within 0.5 s of their timeout](bugs/new-long-numbers-freeze-gateway.md) |
 | The fault test misses a real server that falls behind | None is promised to keep pace, and [one that is stuck fails it](bugs/new-altered-table-starves-slow-engine.md) |
 | A restore fails on an oversized file of deltas | `LargeRestoreTest.soIsAFileOfDeltasThatOutgrowsAMessage` |
+| A member fails if its disk fills while Ratis starts | `FullAtStartTest`, and [a real member](bugs/new-nearly-full-disk-ends-member.md) |
+| `FOR SYSTEM_TIME ALL` gets 72000 once it has given 1 MB | It reads deltas below the new floor, such reads are promised 72000, and a truncation waits for none. Going on would mix two floors: `HistoryReadTest` |
+| `changes()` after a swap of names compares only the present table | It is documented to use today's name, and gives exactly that table's changes |
+| `await_applied` does not ask a node again that gets a new copy | That is the same as a copy which is placed just after it returns |
+| `damaged_cold_files` misses a rebuilt table's earlier files | It sums all generations |
 | Backups and scratch files are not encrypted, and a standby has its primary's secret | Those are missing features |
 
 ## Not settled
@@ -115,4 +118,3 @@ No test shows these, and nothing proves them gone.
 | Two fault tests failed at a load average near 275 | Their seeds fix the faults but not the timing. Both run with a new seed in every CI |
 | A memory node with a heap of 188 MB ran out of it | It ran 12 rebuilds at once, and would now run one large and two small. The same seed then passed 30 minutes. Lookups of long rows could also do that, and are fixed |
 | A record check with seed 77123 met a second undocumented SQLSTATE | Its record and the code were not kept. Three later runs with that seed met none but 53100, which is now documented; the last judged 7,764 errors |
-| A member may fail if its disk fills while Ratis starts | In one trial it waited and then started, but may not have met the lack at that step |

@@ -11,3 +11,4 @@
 **Test.** `ConversionEdgesTest`.
 
 **Cost.** That change of type reads the children.
+During a rolling upgrade, a gateway of the earlier release does not see such a child when it deletes the parent.

@@ -161,16 +161,6 @@ class DefinitionEdgesTest extends GatewayTest {
 
   @Test
   @ExpectedToFail(
-      value = "the two are compared as DOUBLE PRECISION",
-      withExceptions = SQLException.class)
-  void aNumericChildFindsItsRealParent() throws SQLException {
-    one.run("CREATE TABLE #_p (r REAL UNIQUE); CREATE TABLE #_c (p NUMERIC REFERENCES #_p (r))");
-    one.run("INSERT INTO #_p VALUES (0.1); INSERT INTO #_c VALUES (0.1)");
-    assertThat(one.run("TABLE #_c")).isEqualTo("0.1");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "today's view reads its table at the reader's delta",
       withExceptions = SQLException.class)
   void anOpenReaderCanReadAViewThatIsPointedAtANewTable() throws SQLException {
