@@ -296,6 +296,13 @@ class StandbyTest extends OnTwoSites {
     assertThat(formerFile).doesNotExist();
     assertHasAllOfEarly();
     assertThat(data).isSymbolicLink();
+
+    // The refused command started a watcher, which the last may have stopped within its backup.
+    List<String> pins = first.rows("SELECT name FROM sys.tags WHERE name LIKE 'backup-%'");
+    assertThat(pins).hasSizeLessThan(2);
+    for (String pin : pins) {
+      first.run("DROP TAG \"%s\"".formatted(pin));
+    }
   }
 
   private long writeAndTruncate() throws Exception {
