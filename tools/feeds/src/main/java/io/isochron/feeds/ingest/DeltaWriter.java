@@ -216,7 +216,7 @@ final class DeltaWriter {
         && !connection.run("SELECT 1" + table.rowsOf(List.of(from.key()))).isEmpty()) {
       return unfit(
           run.getFirst(),
-          "it changes a row's key, but its create is not at hand, and a delete would set off ON DELETE; give the row its new key yourself");
+          "it changes a row's key, but its create is not at hand, and a delete would set off ON DELETE; give the row its new key yourself, or if a row has that already, point the referring rows at it and delete the old one");
     }
     if (run.stream().allMatch(it -> it.doubtfulKey() == null && it.unlogged() == null)) {
       return null;
