@@ -22,4 +22,6 @@ It found `power-cuts` weaker while that ran only with `start_with_member_absent`
 
 `OldCatalogFolderTest` passed ten of ten runs at 3d77b3ce, beside other clusters and builds. The load average was 80 to 430, where the suite alone reaches about 170. The two fault tests have not had their ten runs.
 
+`NettyNetworkTest.callsToAPausedPeerFailRatherThanPileUp` failed once outside a full run. It took 11 s, so its peer was probably given up as silent before the twenty calls were queued. It is unchanged.
+
 One failure has no known cause, and was seen once: `Process.onExit().join()` never returned for a dead process in `FeedsTest`, at a load of 300.

@@ -9,3 +9,4 @@
 **Test.** `StageServerTest.aFormerGatewaysLateSettlementDoesNotSpoilASettledStage`.
 
 **Still open.** A node that restarts forgets which stages were sealed. The holders that did not restart keep theirs.
+A model reviewer also found, by reading, that finality is checked only as a request enters. A seal that is already fetching can still clear the stage, and a chunk that is already being appended can still join it. Neither has a test.

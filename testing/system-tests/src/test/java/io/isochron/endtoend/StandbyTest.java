@@ -301,7 +301,7 @@ class StandbyTest extends OnTwoSites {
     List<String> pins = first.rows("SELECT name FROM sys.tags WHERE name LIKE 'backup-%'");
     assertThat(pins).hasSizeLessThan(2);
     for (String pin : pins) {
-      first.run("DROP TAG \"%s\"".formatted(pin));
+      first.run("DROP TAG IF EXISTS \"%s\"".formatted(pin));
     }
   }
 

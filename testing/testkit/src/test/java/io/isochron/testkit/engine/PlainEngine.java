@@ -3,6 +3,7 @@ package io.isochron.testkit.engine;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.FoundRows;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.Bytes;
@@ -22,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** The simplest engine: the model, saved whole at each checkpoint. Faults can be planted in it. */
 public class PlainEngine implements EngineProvider {
@@ -134,9 +134,7 @@ public class PlainEngine implements EngineProvider {
     @Override
     public List<StoredRow> lookup(long delta, BytesVector keys) {
       long at = fault == Fault.LOOKS_UP_THE_LATEST ? applied : delta;
-      return IntStream.range(0, keys.size())
-          .mapToObj(row -> model.lookup(at, Version.text(keys.get(row))))
-          .toList();
+      return FoundRows.inTurn(keys.size(), row -> model.lookup(at, Version.text(keys.get(row))));
     }
 
     @Override
