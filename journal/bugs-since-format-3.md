@@ -19,6 +19,9 @@ The rest of [the known issues](../README.md#known-issues), and [the leads that a
 At 4cb9f71b, a model tester recorded clients' requests for 15 minutes with seed 90317: 11,568 commits and 382,615 reads, under 34 faults that included wrong clocks, full disks, a leader's cut link and storms. The record held every rule.
 The same tester then lost data with three faults that it had chosen by reading the code. Those are below.
 
+Of the 202 scripts from earlier outside tests, 190 passed at that commit, at a load average of up to 400. Eleven more passed on later commits and a calmer machine; two of those did so only without options that restrict the JVM.
+The last expects four of five members to start, which is [off by default](bugs/four-of-five-loses-a-delta.md).
+
 ## Fixed
 
 - [A DROP TABLE that waited behind a rename destroyed the renamed table](bugs/queued-drop-hits-renamed-table.md)

@@ -11,6 +11,16 @@
 Deltas took 6 to 23% longer in each pair. The ranges overlap, and the machine was uneven: its host took processor time in the first pair, and in the third the last four deltas of both were slow.
 The cause was not looked for.
 
+The same comparison of a later commit, on a steadier machine:
+
+| | e2aff47f | 509ad0b7 |
+| --- | --- | --- |
+| Seconds for a GB | 1.97, 1.57, 1.82 | 1.87, 1.72, 1.77 |
+| Worst delta, s | 2.54, 1.78, 2.24 | 2.28, 2.30, 2.42 |
+| Worst read p99 within a delta, ms | 3.4, 3.0, 5.9 | 3.3, 2.8, 2.7 |
+
+Every answer was right. Any cost is smaller than the difference between two runs.
+
 ## Archiving
 
 `./isochron bench --history --small-deltas 5` moves 103 million versions to cold files, under 20,000 latest reads a second and reads of old deltas. It ran three times each on e2aff47f and 4cb9f71b, in turn, on a machine of the same kind.
