@@ -15,15 +15,6 @@ final class EnumParameters {
 
   /** The same types, with each enum as a state has it. */
   static List<DataType> asIn(CatalogState state, List<DataType> types) {
-    return types.stream().map(it -> isOfEnum(it) ? asIn(state, it) : it).toList();
-  }
-
-  private static DataType asIn(CatalogState state, DataType type) {
-    return state.types().values().stream()
-        .map(UserType::type)
-        .filter(type.scalar()::isSameEnum)
-        .findAny()
-        .map(it -> type.isArray() ? it.array() : it)
-        .orElse(type);
+    return types.stream().map(it -> UserType.asIn(state, it)).toList();
   }
 }

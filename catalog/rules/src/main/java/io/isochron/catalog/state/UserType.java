@@ -14,4 +14,14 @@ public record UserType(EnumType definition, String owner, Instant ownedSince) {
   public DataType type() {
     return DataType.of(definition);
   }
+
+  /** An enum, or an array of one, as a state has it. Any other type is as it was. */
+  public static DataType asIn(CatalogState state, DataType type) {
+    return state.types().values().stream()
+        .map(UserType::type)
+        .filter(type.scalar()::isSameEnum)
+        .findAny()
+        .map(it -> type.isArray() ? it.array() : it)
+        .orElse(type);
+  }
 }

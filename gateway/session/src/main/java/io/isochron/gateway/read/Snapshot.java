@@ -16,6 +16,7 @@ import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.UserType;
 import io.isochron.catalog.state.View;
 import io.isochron.coordinator.write.Write;
 import io.isochron.core.error.IsochronException;
@@ -683,9 +684,20 @@ public final class Snapshot implements Tables {
         .forEach(
             (name, width) -> {
               List<Column> columns = requireNonNull(state().views().get(name)).columns();
-              seen.put(name, new View(name, "", columns.stream().limit(width).toList()));
+              seen.put(
+                  name,
+                  new View(
+                      name,
+                      "",
+                      columns.stream().limit(width).map(this::withPresentLabels).toList()));
             });
     return seen;
+  }
+
+  /** A view stores its columns' enums as they were when it was made. */
+  private Column withPresentLabels(Column column) {
+    DataType type = UserType.asIn(state(), column.type());
+    return new Column(column.id(), column.name(), type, column.notNull(), column.defaultValue());
   }
 
   Span span(Reference reference) {

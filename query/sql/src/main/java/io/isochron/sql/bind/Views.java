@@ -98,12 +98,14 @@ final class Views {
       From from, Tables.Relation now, Tables.@Nullable Relation then, Binding binding) {
     Scope.Range range = from.ranges().getFirst();
     List<Scope.Field> fields = new ArrayList<>();
+    List<Column> seen;
     if (now instanceof Tables.Stored table
         && then instanceof Tables.Stored old
         && old.id() == table.id()) {
       List<Integer> places =
           table.schema().columns().stream().map(it -> ColumnIds.nth(it.id())).toList();
-      for (Column column : old.schema().visibleColumns()) {
+      seen = old.schema().visibleColumns();
+      for (Column column : seen) {
         int position = places.indexOf(ColumnIds.nth(column.id()));
         // One that is gone keeps its place, which a list of aliases counts on.
         Expr.Input value =
@@ -115,13 +117,52 @@ final class Views {
         fields.add(new Scope.Field(column.name(), value));
       }
     } else if (now instanceof Tables.View && then instanceof Tables.View old) {
-      range.columns().stream().limit(old.columns().size()).forEach(fields::add);
+      seen = old.columns();
+      range.columns().stream().limit(seen.size()).forEach(fields::add);
     } else if (now instanceof Tables.SystemView && then instanceof Tables.SystemView old) {
-      range.columns().stream().limit(old.columns().size()).forEach(fields::add);
+      seen = old.columns();
+      range.columns().stream().limit(seen.size()).forEach(fields::add);
     } else {
       return from;
     }
-    return From.of(from.node(), new Scope.Range(range.name(), fields, range.hidden(), range.key()));
+    return withLabelsAsSeen(
+        From.of(from.node(), new Scope.Range(range.name(), fields, range.hidden(), range.key())),
+        seen,
+        binding);
+  }
+
+  /** A view may name labels that an enum lacked at the delta that is read. */
+  private static From withLabelsAsSeen(From from, List<Column> seen, Binding binding) {
+    Relation all = from.everything();
+    List<Expr> values = new ArrayList<>(all.values());
+    for (int i = 0; i < values.size(); i++) {
+      DataType now = values.get(i).type().scalar();
+      DataType then = seen.get(i).type().scalar();
+      if (now.isSameEnum(then)
+          && now.labels().size() < then.labels().size()
+          && Set.copyOf(then.labels()).containsAll(now.labels())) {
+        values.set(
+            i, Exprs.coerce(values.get(i), values.get(i).type().isArray() ? then.array() : then));
+      }
+    }
+    if (values.equals(all.values())) {
+      return from;
+    }
+    Relation widened =
+        binding
+            .workspace()
+            .materialize(
+                new Relation(all.node(), all.names(), values), Expr.Cast.class::isInstance);
+    List<Expr.Input> columns = widened.values().stream().map(Expr.Input.class::cast).toList();
+    Scope.Range range = from.ranges().getFirst();
+    List<Expr.Input> key =
+        range.key().stream()
+            .map(it -> all.values().contains(it) ? columns.get(all.values().indexOf(it)) : it)
+            .toList();
+    return From.of(
+        widened.node(),
+        new Scope.Range(
+            range.name(), FromBinder.fields(all.names(), columns), range.hidden(), key));
   }
 
   /** The views of {@code pg_catalog} select {@code tableoid} first, and {@code *} leaves it out. */
