@@ -12,4 +12,4 @@
 
 **Cost.** Such a list takes an entry of the catalog's log for each row, unless its sequence has a `CACHE`.
 
-**Left.** If the statement itself names the drawn column, the plan draws a whole batch before the writer computes the other defaults. `DefaultsOfWritesTest` has that as an expected failure.
+**Later.** [The statement's own values](currval-beside-a-named-column.md) had the same fault.

@@ -11,6 +11,8 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows get the defaults that they would if the write's changes were made one after another. */
@@ -115,14 +117,44 @@ class DefaultsOfWritesTest extends GatewayTest {
     assertThat(one.run("COMMIT; SELECT DISTINCT at FROM #s")).isEqualTo(began);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(id) SELECT nextval('#_s') FROM generate_series(1, 3)",
+        "(v, id) SELECT g, nextval('#_s') FROM generate_series(1, 9) g ORDER BY g DESC LIMIT 3",
+        "(v, id) SELECT (SELECT max(n) FROM # WHERE id < g), nextval('#_s') FROM generate_series(1, 3) g",
+        "(id) SELECT nextval('#_s') FROM generate_series(1, 3) RETURNING id",
+        "(id) SELECT nextval('#_s') FROM generate_series(1, 3) ON CONFLICT (id) DO UPDATE SET v = 0",
+        "(id, v) VALUES (nextval('#_s'), 1), (DEFAULT, 2), (nextval('#_s'), 3)",
+        "(id, v) VALUES (DEFAULT, 1), (DEFAULT, 2), (DEFAULT, 3) RETURNING id",
+        "(id) VALUES (nextval('#_s')), (nextval('#_s')), (nextval('#_s')) ON CONFLICT DO NOTHING",
+        "(id, ref) VALUES (DEFAULT, currval('#_s')), (DEFAULT, lastval()), (DEFAULT, DEFAULT)"
+      })
+  void aDefaultReadsTheNumberThatItsStatementDrewForTheSameRow(String rows) throws SQLException {
+    one.run("CREATE SEQUENCE #_s");
+    one.run(
+        "CREATE TABLE #_t (ref INT DEFAULT currval('#_s'), id INT PRIMARY KEY DEFAULT nextval('#_s'), v INT, last INT DEFAULT lastval())");
+    one.run("INSERT INTO #_t " + rows);
+    assertThat(one.run("SELECT id, ref, last FROM #_t ORDER BY id")).isEqualTo("1,1,1;2,2,2;3,3,3");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "the plan draws a batch's numbers before the writer computes the other defaults",
+      value = "its defaults are computed once a batch of rows is known to be new",
       withExceptions = AssertionError.class)
-  void aDefaultReadsTheNumberThatItsStatementDrewForTheSameRow() throws SQLException {
+  void soDoesTheDefaultOfAnUpsert() throws SQLException {
     one.run(
         "CREATE SEQUENCE #_s; CREATE TABLE #_t (id INT PRIMARY KEY, ref INT DEFAULT currval('#_s'))");
-    one.run("INSERT INTO #_t (id) SELECT nextval('#_s') FROM generate_series(1, 2)");
+    one.run("UPSERT INTO #_t (id) SELECT nextval('#_s') FROM generate_series(1, 2)");
     assertThat(one.run("TABLE #_t ORDER BY id")).isEqualTo("1,1;2,2");
+  }
+
+  @Test
+  void oneRowIsComputedInTheOrderOfItsTablesColumns() throws SQLException {
+    one.run("CREATE TABLE #_t (id INT GENERATED ALWAYS AS IDENTITY PRIMARY KEY, ref INT)");
+    one.run("INSERT INTO #_t (ref) VALUES (currval('#_t_id_seq'))");
+    one.run("INSERT INTO #_t (ref, id) VALUES (currval('#_t_id_seq'), DEFAULT) RETURNING id");
+    one.run("INSERT INTO #_t OVERRIDING USER VALUE VALUES (9, currval('#_t_id_seq'))");
+    assertThat(one.run("TABLE #_t ORDER BY id")).isEqualTo("1,1;2,2;3,3");
   }
 }

@@ -1,5 +1,6 @@
 package io.isochron.sql;
 
+import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,6 +33,11 @@ public enum VolatileFunction {
   /** No name that is written without quotes begins so. */
   public static final String BY_ID = "#";
 
+  /** Those that change a session's current number of a sequence, and those that read it. */
+  public static final Set<VolatileFunction> DRAWING = Set.of(NEXTVAL, SETVAL);
+
+  public static final Set<VolatileFunction> READING = Set.of(CURRVAL, LASTVAL);
+
   private static final Map<String, VolatileFunction> BY_NAME =
       Stream.of(values()).collect(Collectors.toMap(VolatileFunction::sqlName, it -> it));
 
@@ -49,6 +56,12 @@ public enum VolatileFunction {
   public static boolean isCalledBy(Expr expr) {
     return ExprTrees.walk(expr)
         .anyMatch(it -> it instanceof Expr.SessionCall call && BY_NAME.containsKey(call.name()));
+  }
+
+  /** Whether a default's text has the name of any of some functions. */
+  public static boolean mayBeCalledBy(Set<VolatileFunction> functions, ComputedDefault computed) {
+    String text = computed.expression().text().toLowerCase(Locale.ROOT);
+    return functions.stream().anyMatch(it -> text.contains(it.sqlName()));
   }
 
   public String sqlName() {

@@ -40,7 +40,6 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +61,6 @@ public final class ChangeLayout implements WholeRows {
 
   /** Many shards of a statement may be given their defaults at the same time. */
   private static final int DEFAULTS_BYTES = Batch.BYTES / 2;
-
-  private static final Pattern READS_NUMBER = Pattern.compile("(?i)currval|lastval");
 
   private final String table;
   private final int tableId;
@@ -169,9 +166,8 @@ public final class ChangeLayout implements WholeRows {
   }
 
   private boolean mayReadNumber(Column column) {
-    return READS_NUMBER
-        .matcher(requireNonNull(schema.defaults().get(column.id())).expression().text())
-        .find();
+    return VolatileFunction.mayBeCalledBy(
+        VolatileFunction.READING, requireNonNull(schema.defaults().get(column.id())));
   }
 
   /** The defaults of some columns, which each row takes in their order. */

@@ -10,6 +10,7 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
 import io.isochron.sql.Tables;
+import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.lex.UserTypes;
 import io.isochron.sql.logical.Nodes;
@@ -19,10 +20,12 @@ import io.isochron.sql.statement.Footprint;
 import io.isochron.sql.syntax.Syntax;
 import java.time.ZoneId;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,7 @@ public final class Binding {
   private final Tables tables;
   private final Map<Tables.Reference, Tables.Relation> resolved = new LinkedHashMap<>();
   private final ParameterTypes parameters;
+  private final Set<VolatileFunction> called = EnumSet.noneOf(VolatileFunction.class);
   private int depth;
   private int volatileCalls;
   private long expandedBytes;
@@ -126,8 +130,14 @@ public final class Binding {
   }
 
   /** Gives each call of a volatile function a number of its own. */
-  int countVolatileCall() {
+  int countVolatileCall(VolatileFunction function) {
+    called.add(function);
     return volatileCalls++;
+  }
+
+  /** Whether anything that has been bound so far calls one of some functions. */
+  boolean callsAny(Set<VolatileFunction> functions) {
+    return !Collections.disjoint(called, functions);
   }
 
   int volatileCalls() {

@@ -178,9 +178,7 @@ public final class Changes {
         assignments.requireInsertable(column);
       }
       // To an UPSERT, leaving out a value means keeping it.
-      if (!isOverridden
-          && !(isDefault
-              && (change.verb() == Statement.Verb.INSERT || table.schema().isKey(column)))) {
+      if (!isOverridden && !(isDefault && (isInsert() || table.schema().isKey(column)))) {
         places.add(i);
       }
     }
@@ -193,8 +191,12 @@ public final class Changes {
 
   private Planned.Change insertValues(List<Column> targets, List<List<Expr>> given) {
     List<Integer> places = counted(targets, given);
-    List<Column> columns = pick(targets, places);
-    List<List<Expr>> rows = given.stream().map(row -> pick(row, places)).toList();
+    List<Column> counted = pick(targets, places);
+    SharedNumbers numbers = new SharedNumbers(table.schema(), assignments, binding);
+    List<Column> columns =
+        isInsert() ? numbers.columnsOfValues(targets, counted, given.size()) : counted;
+    List<List<Expr>> rows =
+        given.stream().map(row -> numbers.row(columns, counted, pick(row, places))).toList();
     if (change.verb() == Statement.Verb.UPSERT) {
       drawnRows =
           IntStream.range(0, rows.size())
@@ -256,7 +258,16 @@ public final class Changes {
     List<Expr> values = zip(query.values(), columns, Constants::assign);
     binding.parameters().learn(values);
     List<Integer> places = counted(columns, List.of(values));
-    return inserting(pick(columns, places), query.withValues(pick(values, places)));
+    List<Column> counted = pick(columns, places);
+    SharedNumbers numbers = new SharedNumbers(table.schema(), assignments, binding);
+    List<Column> computed = isInsert() ? numbers.columnsOfQuery(counted) : counted;
+    return inserting(
+        computed, numbers.rows(computed, counted, query.withValues(pick(values, places))));
+  }
+
+  /** An UPSERT's defaults are computed only once its rows are known to be new. */
+  private boolean isInsert() {
+    return change.verb() == Statement.Verb.INSERT;
   }
 
   /** ON CONFLICT and RETURNING see whole rows, so for them the plan fills in the defaults. */

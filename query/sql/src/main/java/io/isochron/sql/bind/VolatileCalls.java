@@ -46,7 +46,7 @@ final class VolatileCalls {
     }
     arguments =
         new ArrayList<>(CallBinder.coerced(function.sqlName(), arguments, function.arguments()));
-    arguments.add(Expr.Literal.of(DataType.INTEGER, binding.countVolatileCall()));
+    arguments.add(Expr.Literal.of(DataType.INTEGER, binding.countVolatileCall(function)));
     return new Expr.SessionCall(function.sqlName(), List.copyOf(arguments), function.type());
   }
 

@@ -1,0 +1,97 @@
+package io.isochron.sql.bind;
+
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Schema;
+import io.isochron.executor.plan.Expr;
+import io.isochron.sql.VolatileFunction;
+import io.isochron.sql.logical.Relation;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Puts an INSERT's defaults beside its own values, where one may read the number that another draws
+ * for the same row. The writer would else compute them after a whole batch of those values.
+ */
+final class SharedNumbers {
+  private final Schema schema;
+  private final Assignments assignments;
+  private final Binding binding;
+  private final boolean draws;
+  private final boolean reads;
+
+  /** Make it once the statement's own values are bound. */
+  SharedNumbers(Schema schema, Assignments assignments, Binding binding) {
+    this.schema = schema;
+    this.assignments = assignments;
+    this.binding = binding;
+    draws = binding.callsAny(VolatileFunction.DRAWING);
+    reads = binding.callsAny(VolatileFunction.READING);
+  }
+
+  /**
+   * The columns to compute for each row of VALUES, in PostgreSQL's order: the table's for one row,
+   * and for several that of the list, with the other defaults last.
+   *
+   * @param counted those of the targets whose given values count
+   */
+  List<Column> columnsOfValues(List<Column> targets, List<Column> counted, int rows) {
+    boolean isShared =
+        draws && (reads || defaultsCall(VolatileFunction.READING))
+            || reads && rows == 1 && defaultsCall(VolatileFunction.DRAWING);
+    return isShared
+        ? Stream.concat(rows == 1 ? Stream.empty() : targets.stream(), schema.columns().stream())
+            .distinct()
+            .filter(it -> counted.contains(it) || usesNumbers(it))
+            .toList()
+        : counted;
+  }
+
+  /** The columns to compute for each row of a query: its own, and then any defaults. */
+  List<Column> columnsOfQuery(List<Column> counted) {
+    return draws && defaultsCall(VolatileFunction.READING)
+        ? Stream.concat(counted.stream(), schema.columns().stream().filter(this::usesNumbers))
+            .distinct()
+            .toList()
+        : counted;
+  }
+
+  /** A row of the counted columns, as one of those that are to be computed. */
+  List<Expr> row(List<Column> columns, List<Column> counted, List<Expr> given) {
+    return columns.equals(counted)
+        ? given
+        : columns.stream()
+            .map(
+                it ->
+                    counted.contains(it)
+                        ? given.get(counted.indexOf(it))
+                        : assignments.defaultOf(it))
+            .toList();
+  }
+
+  /**
+   * The same for a query's rows. They keep their order of calls, however they are arranged later.
+   */
+  Relation rows(List<Column> columns, List<Column> counted, Relation given) {
+    return columns.equals(counted)
+        ? given
+        : binding
+            .workspace()
+            .materialize(
+                given.withValues(row(columns, counted, given.values())),
+                VolatileFunction::isCalledBy);
+  }
+
+  private boolean defaultsCall(Set<VolatileFunction> functions) {
+    return schema.defaults().values().stream()
+        .anyMatch(it -> VolatileFunction.mayBeCalledBy(functions, it));
+  }
+
+  private boolean usesNumbers(Column column) {
+    return Stream.ofNullable(schema.defaults().get(column.id()))
+        .anyMatch(
+            it ->
+                VolatileFunction.mayBeCalledBy(VolatileFunction.DRAWING, it)
+                    || VolatileFunction.mayBeCalledBy(VolatileFunction.READING, it));
+  }
+}
