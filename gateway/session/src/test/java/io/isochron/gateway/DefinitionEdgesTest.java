@@ -148,15 +148,48 @@ class DefinitionEdgesTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rows are matched only by today's key, which takes its default",
-      withExceptions = AssertionError.class)
   void aRestoreKeepsTheNumbersOfAKeyThatWasAddedSince() throws SQLException {
     one.run("ALTER TABLE # ADD k SERIAL");
     one.run("ALTER TABLE # DROP CONSTRAINT #_pkey, ADD PRIMARY KEY (k)");
     String rows = one.rows();
     one.run("RESTORE TABLE # TO DELTA " + loaded);
     assertThat(one.rows()).isEqualTo(rows);
+  }
+
+  @Test
+  void aChangedRowKeepsItsNewKeyAndADeletedOneGetsAnother() throws SQLException {
+    one.run("ALTER TABLE # ADD k SERIAL, ADD z INT; UPDATE # SET k = id + 10");
+    one.run("ALTER TABLE # DROP CONSTRAINT #_pkey, ADD PRIMARY KEY (k)");
+    one.run("CREATE TABLE #_c (k INT REFERENCES #); INSERT INTO #_c VALUES (11)");
+    one.run("UPDATE # SET name = NULL, z = 1 WHERE id = 1; DELETE FROM # WHERE id = 2");
+    one.run("INSERT INTO # (id, k) VALUES (1, 20), (7, 3)");
+    one.run("RESTORE TABLE # TO DELTA " + loaded);
+    assertThat(one.run("TABLE # ORDER BY id")).isEqualTo("1,a,10,11,null;2,b,20,3,null");
+  }
+
+  @Test
+  void rowsThatHadNoKeyArePairedByAllTheirValues() throws SQLException {
+    one.run("CREATE TABLE #_h (a INT, b NUMERIC, j JSON)");
+    long full =
+        one.commit(
+            "INSERT INTO #_h SELECT nullif(g % 3, 0), g % 1000, '[ 1]' FROM generate_series(1, 9000) g");
+    String values = "SELECT a, b, j::text, count(*) FROM #_h GROUP BY 1, 2, 3 ORDER BY 1, 2";
+    String before = one.run(values);
+    one.run("ALTER TABLE #_h ADD k SERIAL PRIMARY KEY");
+    one.run("DELETE FROM #_h WHERE k <= 5; UPDATE #_h SET b = b + 0.5 WHERE k = 6");
+    one.run("RESTORE TABLE #_h TO DELTA " + full);
+    assertThat(one.run(values)).isEqualTo(before);
+    assertThat(one.run("SELECT min(k), max(k) FROM #_h")).isEqualTo("7,9006");
+  }
+
+  @Test
+  void aRestoreIsRefusedIfANewKeysDefaultWouldRepeat() throws SQLException {
+    one.run("ALTER TABLE # ADD k INT DEFAULT 1; UPDATE # SET k = id");
+    one.run("ALTER TABLE # DROP CONSTRAINT #_pkey, ADD PRIMARY KEY (k)");
+    one.run("DELETE FROM # WHERE id = 2");
+    one.refuses(SqlState.UNIQUE_VIOLATION, "RESTORE TABLE # TO DELTA " + loaded);
+    one.run("DELETE FROM #");
+    one.refuses(SqlState.UNIQUE_VIOLATION, "RESTORE TABLE # TO DELTA " + loaded);
   }
 
   @Test

@@ -129,48 +129,63 @@ final class RebuiltRestore {
 
   /** Gives the writer the changes. */
   void stage(TableWriter writer) {
-    List<Column> key = table.schema().keyColumns();
-    Plan gone = LatestRows.scan(table, key);
-    Plan changed = wanted;
     session.transaction().mayTakeLong();
+    Plan today = LatestRows.scan(table, table.schema().columns());
+    Expr isUnset = hasNothingNewer(today, writer.layout(shared));
     try (LatestRows rows = new LatestRows(session)) {
-      if (shared.containsAll(key)) {
-        List<Expr> keys = Expressions.inputs(table.schema().keyIds(), shared);
-        rows.run(Validation.repeated(wanted, keys), past, delta)
-            .drain(
-                repeated -> {
-                  throw Violations.of(session, rows.state())
-                      .duplicateInOldRows(
-                          table,
-                          Violations.keyName(rows.state(), table),
-                          table.schema().keyIds(),
-                          repeated);
-                });
-        gone = except(gone, new Plan.Project(wanted, keys), key);
-        changed = except(wanted, withNothingNewer(writer.layout(shared)), shared);
+      if (shared.containsAll(table.schema().keyColumns())) {
+        stageByKey(writer, rows, new Plan.Filter(today, isUnset));
+      } else {
+        PairedRows pairs = new PairedRows(writer, shared);
+        rows.run(pairs.plan(wanted, today, isUnset, identity()), past, delta).drain(pairs::write);
       }
-      ChangeLayout ofKeys = writer.layout(key);
-      ChangeLayout ofRows = writer.layout(shared);
-      rows.run(gone, past, delta)
-          .drain(it -> writer.add(ofKeys.asNewRows(ofKeys.arrange(it, ColumnIds.DELETE))));
-      rows.run(changed, past, delta)
-          .drain(it -> writer.add(ofRows.asNewRows(ofRows.arrange(it, ColumnIds.UPSERT))));
     }
   }
 
-  /** The shared columns of today's rows, less those that have a value in a newer column. */
-  private Plan withNothingNewer(ChangeLayout layout) {
+  private void stageByKey(TableWriter writer, LatestRows rows, Plan withNothingNewer) {
+    List<Column> key = table.schema().keyColumns();
+    List<Expr> keys = Expressions.inputs(table.schema().keyIds(), shared);
+    rows.run(Validation.repeated(wanted, keys), past, delta)
+        .drain(
+            repeated -> {
+              throw Violations.of(session, rows.state())
+                  .duplicateInOldRows(
+                      table,
+                      Violations.keyName(rows.state(), table),
+                      table.schema().keyIds(),
+                      repeated);
+            });
+    Plan gone = except(LatestRows.scan(table, key), new Plan.Project(wanted, keys), key);
+    List<Expr> values =
+        Expressions.inputs(shared.stream().map(Column::id).toList(), table.schema().columns());
+    Plan changed = except(wanted, new Plan.Project(withNothingNewer, values), shared);
+    ChangeLayout ofKeys = writer.layout(key);
+    ChangeLayout ofRows = writer.layout(shared);
+    rows.run(gone, past, delta)
+        .drain(it -> writer.add(ofKeys.asNewRows(ofKeys.arrange(it, ColumnIds.DELETE))));
+    rows.run(changed, past, delta)
+        .drain(it -> writer.add(ofRows.asNewRows(ofRows.arrange(it, ColumnIds.UPSERT))));
+  }
+
+  /** What tells an old row among today's: its key of then, or all of it if that key is gone. */
+  private List<Column> identity() {
+    Schema then = past.schemaAt(delta);
+    List<Column> formerKey =
+        shared.stream().filter(it -> then.isKey(counterpart(it, then).orElseThrow())).toList();
+    return formerKey.size() < then.keyIds().size()
+        ? shared
+        : shared.stream().filter(it -> formerKey.contains(it) || table.schema().isKey(it)).toList();
+  }
+
+  /** Whether one of today's rows has no value in a newer column outside the key. */
+  private Expr hasNothingNewer(Plan today, ChangeLayout layout) {
     List<Column> all = table.schema().columns();
-    Plan rows = LatestRows.scan(table, all);
-    List<Expr> inputs = ExprTrees.columns(rows.types());
-    List<Expr> unset =
+    List<Expr> inputs = ExprTrees.columns(today.types());
+    return Exprs.and(
         all.stream()
-            .filter(it -> !shared.contains(it))
+            .filter(it -> !shared.contains(it) && !table.schema().isKey(it))
             .map(it -> isUnset(inputs.get(all.indexOf(it)), it, layout))
-            .toList();
-    return new Plan.Project(
-        new Plan.Filter(rows, Exprs.and(unset)),
-        shared.stream().map(it -> inputs.get(all.indexOf(it))).toList());
+            .toList());
   }
 
   /** Whether a newer column has its constant default, or what the old rows got as it was added. */
@@ -225,9 +240,14 @@ final class RebuiltRestore {
   }
 
   /** Values that are equal but look different are unlike. */
-  private static Expr alike(Comparison equal, Expr one, Expr other) {
-    return ValueOrder.isLoose(one.type()) || one.type().scalar().equals(DataType.JSON)
-        ? Exprs.compare(equal, Exprs.cast(one, DataType.TEXT), Exprs.cast(other, DataType.TEXT))
-        : Exprs.compare(equal, one, other);
+  static Expr alike(Comparison equal, Expr one, Expr other) {
+    return Exprs.compare(equal, asShown(one), asShown(other));
+  }
+
+  /** A value that equals only those which look the same. */
+  static Expr asShown(Expr value) {
+    return ValueOrder.isLoose(value.type()) || value.type().scalar().equals(DataType.JSON)
+        ? Exprs.cast(value, DataType.TEXT)
+        : value;
   }
 }
