@@ -1,12 +1,20 @@
 # A former gateway's late settlement could spoil a committed stage
 
-**Found by** a model tester of storage, by reading. It was then shown on one node, but not on real processes.
+**Found by** a model tester of storage, by reading, and its races by a model reviewer of the first fix. All were shown on one node, but not on real processes.
 
-**Cause.** A sealed stage took any chunk that settles a write, and was cleared by a seal with another manifest of as many chunks. A gateway that paused in `COMMIT` could send either after the write was resumed and committed elsewhere.
+**Cause.** A gateway that paused in `COMMIT` can send its settled rows, or ask for a seal, after the write was resumed and committed elsewhere. A stage with a chunk too many is never applied.
 
-**Fix.** A stage that was sealed with such chunks, or is sealed and known to have committed, takes no new chunk and ignores other manifests.
+| What a node did | What it does now |
+| --- | --- |
+| A sealed stage took any chunk that settles a write | One that was sealed with such chunks, or is sealed and has committed, takes none |
+| A seal with another manifest of as many chunks cleared the stage | No seal removes a chunk. Only a commit's manifest does |
+| A seal that was already fetching added chunks to a stage that had become final | Each fetched chunk is checked as it is stored |
+| A chunk that was being appended joined the stage after its seal | A shard is not sealed while a chunk beyond the manifest is arriving (`Stage.admit`) |
+| A restart forgot which stages were sealed | A stage that is read back after its commit counts as sealed. No later commit can count on the earlier run |
+| A commit that needed no settling met late settled rows | They are left out as it is applied (`ShardStage.matchesCommitted`) |
+| A copy with a chunk too many never fetched the right ones | It clears its stage and fetches them |
 
-**Test.** `StageServerTest.aFormerGatewaysLateSettlementDoesNotSpoilASettledStage`.
+**Test.** `StageServerTest.aFormerGatewaysLateSettlementDoesNotSpoilASettledStage` and `FormerGatewayTest`.
 
-**Still open.** A node that restarts forgets which stages were sealed. The holders that did not restart keep theirs.
-A model reviewer also found, by reading, that finality is checked only as a request enters. A seal that is already fetching can still clear the stage, and a chunk that is already being appended can still join it. Neither has a test.
+**Cost.** A node that has the former gateway's settled rows in place of the new one's does not seal that shard. If too few others can, the resumed `COMMIT` gets 55000 and saves nothing.
+Clearing such a stage for a seal would leave the wrong chunk in its files, for a restart to find.

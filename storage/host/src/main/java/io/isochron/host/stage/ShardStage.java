@@ -12,11 +12,15 @@ import io.isochron.core.run.MemoryBudget.Need;
 import io.isochron.nodeapi.PatchCalls;
 import io.isochron.nodeapi.StagedChunk;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +45,9 @@ public final class ShardStage {
 
   private record Whole(Manifest sum, List<PackedBatch> newestFirst) {}
 
+  /** A chunk that so many requests are storing at once. */
+  private record Arriving(StagedChunk chunk, int requests) {}
+
   /** Held while fetching, so that each missing chunk is asked for once. */
   final ReentrantLock fetching = new ReentrantLock();
 
@@ -52,6 +59,7 @@ public final class ShardStage {
   // Changed only under this object's lock.
   private final NavigableMap<StagedChunk.Place, Entry> entries = new ConcurrentSkipListMap<>();
   private Manifest sum = Manifest.EMPTY;
+  private final Map<StagedChunk.Place, Arriving> arriving = new HashMap<>();
 
   /**
    * Has the streams that manifests have discarded, and none of their chunks is among the entries. A
@@ -106,13 +114,18 @@ public final class ShardStage {
     pinned = true;
   }
 
-  /** Seals it if it is whole. A chunk beyond the manifest would keep it from ever being applied. */
+  /** Seals it if it is whole, and no chunk beyond the manifest is about to join it. */
   synchronized boolean sealIfWhole(Manifest manifest) {
-    boolean isWhole = matches(manifest);
+    boolean isWhole = matches(manifest) && arriving.keySet().stream().allMatch(this::ignores);
     sealed |= isWhole;
     settled |=
         isWhole && !entries.isEmpty() && entries.lastKey().stream() == PatchCalls.LAST_STREAM;
     return isWhole;
+  }
+
+  /** It has been read back after its write's commit, which may rest on an earlier run's seal. */
+  synchronized void assumeSealed() {
+    sealed = true;
   }
 
   /** Whether a commit may rest on it as it is, so that only a former gateway would change it. */
@@ -120,12 +133,34 @@ public final class ShardStage {
     return settled || sealed && hasCommitted;
   }
 
-  /** Whether a gateway may send a chunk. The rows that settle a write follow its first seal. */
+  /** Whether a gateway may add a chunk. The rows that settle a write follow its first seal. */
   synchronized boolean takes(StagedChunk.Place place, boolean hasCommitted) {
-    return !sealed
-        || has(place)
-        || discards.discards(place.stream())
-        || place.stream() == PatchCalls.LAST_STREAM && !isFinal(hasCommitted);
+    return !sealed || place.stream() == PatchCalls.LAST_STREAM && !isFinal(hasCommitted);
+  }
+
+  /**
+   * Holds off any seal that leaves a chunk out, until {@link #stopExpecting}. False if the chunk is
+   * new and not allowed, or if another is arriving in its place: a restart might read back either.
+   */
+  synchronized boolean expect(
+      StagedChunk chunk, BiPredicate<ShardStage, StagedChunk.Place> allowed) {
+    Arriving other = arriving.get(chunk.place());
+    boolean hasRival = other != null && !Arrays.equals(other.chunk.packed(), chunk.packed());
+    if (!ignores(chunk.place()) && (hasRival || !allowed.test(this, chunk.place()))) {
+      return false;
+    }
+    arriving.put(chunk.place(), new Arriving(chunk, other == null ? 1 : other.requests + 1));
+    return true;
+  }
+
+  synchronized void stopExpecting(StagedChunk.Place place) {
+    arriving.computeIfPresent(
+        place, (_, it) -> it.requests == 1 ? null : new Arriving(it.chunk, it.requests - 1));
+  }
+
+  /** Whether a chunk in this place would change nothing. */
+  private boolean ignores(StagedChunk.Place place) {
+    return entries.containsKey(place) || discards.discards(place.stream());
   }
 
   /** Appends to the stage's files the chunks that are only in memory, and returns their bytes. */
@@ -166,6 +201,34 @@ public final class ShardStage {
   synchronized boolean matches(Manifest manifest) {
     dropDiscarded(manifest);
     return sum.hasSumOf(manifest);
+  }
+
+  /**
+   * As {@link #matches}, for the manifest of a commit. If that has no settled rows, those here are
+   * a former gateway's, and are forgotten.
+   */
+  synchronized boolean matchesCommitted(Manifest manifest) {
+    if (matches(manifest)) {
+      return true;
+    }
+    Map<StagedChunk.Place, Entry> settling =
+        entries.tailMap(new StagedChunk.Place(PatchCalls.LAST_STREAM, 0));
+    Manifest surplus =
+        settling.values().stream().map(it -> it.manifest).reduce(Manifest.EMPTY, Manifest::plus);
+    if (!manifest.plus(surplus).hasSumOf(sum)) {
+      return false;
+    }
+    settling.values().forEach(this::uncache);
+    settling.clear();
+    recount();
+    return true;
+  }
+
+  /** Makes way for a commit's chunks if none is missing, since one of these is then wrong. */
+  synchronized void clearIfWrong(Manifest committed) {
+    if (!matchesCommitted(committed) && entries.size() >= committed.chunks()) {
+      clear();
+    }
   }
 
   /** Forgets the chunks that a manifest discards, and ignores those that are still on their way. */
@@ -215,7 +278,7 @@ public final class ShardStage {
   boolean hold(StagedChunk chunk) {
     Entry entry = new Entry(chunk, null);
     synchronized (this) {
-      if (entries.containsKey(entry.place) || discards.discards(entry.place.stream())) {
+      if (ignores(entry.place)) {
         return true;
       }
       if (pinned || applied || !memory.tryAdd(entry.manifest.bytes(), Need.SPARE)) {

@@ -2,6 +2,7 @@ package io.isochron.host.stage;
 
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Staged;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.Scheduler;
@@ -9,6 +10,7 @@ import io.isochron.core.run.Signal;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.StagedChunk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,29 @@ final class Stage {
   /** What it takes on the disks of its sealers, which keep it for as long as this node needs it. */
   long bytes() {
     return files.bytes() + unwrittenBytes.get();
+  }
+
+  /**
+   * Runs what stores some chunks, if all the new ones are allowed. No shard is sealed without them
+   * meanwhile, since a restart would find them in its files.
+   */
+  void admit(
+      List<StagedChunk> chunks,
+      BiPredicate<ShardStage, StagedChunk.Place> allowed,
+      Runnable storing) {
+    List<StagedChunk> expected = new ArrayList<>();
+    try {
+      for (StagedChunk chunk : chunks) {
+        if (!shard(chunk.shard()).expect(chunk, allowed)) {
+          throw SqlState.UNAVAILABLE.error(
+              "the write's stage is sealed, or is taking another gateway's rows");
+        }
+        expected.add(chunk);
+      }
+      storing.run();
+    } finally {
+      expected.forEach(chunk -> shard(chunk.shard()).stopExpecting(chunk.place()));
+    }
   }
 
   /**
@@ -131,6 +157,10 @@ final class Stage {
 
   void recover(String file) {
     files.recover(file, (chunk, location) -> shard(chunk.shard()).add(chunk, location, false));
+  }
+
+  void assumeSealed() {
+    shards.values().forEach(ShardStage::assumeSealed);
   }
 
   void delete() {

@@ -32,6 +32,18 @@ public final class StageFetcher {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int FETCHES_AT_ONCE = 8;
 
+  /** A shard's stage as a commit has it, or as a gateway asks for it. */
+  private record Wanted(
+      Stage stage, long write, CopyId id, Manifest manifest, boolean isCommitted) {
+    ShardStage shard() {
+      return stage.shard(id);
+    }
+
+    boolean isWhole() {
+      return isCommitted ? shard().matchesCommitted(manifest) : shard().matches(manifest);
+    }
+  }
+
   private final Peers peers;
   private final Stages stages;
   private final Semaphore fetches = new Semaphore(FETCHES_AT_ONCE);
@@ -46,15 +58,22 @@ public final class StageFetcher {
 
   /** The stage of a committed change, once it matches the commit's manifest. */
   public ShardStage complete(CopyId shard, Change change) {
-    return complete(
-        stages.obtain(change.write()), change.write(), shard, change.manifest(), change.sealers());
+    Wanted wanted =
+        new Wanted(stages.obtain(change.write()), change.write(), shard, change.manifest(), true);
+    if (!wanted.isWhole()) {
+      Locks.holding(wanted.shard().fetching, () -> fetchRest(wanted, change.sealers()));
+    }
+    return wanted.shard();
   }
 
   /** Makes this node one more disk that has a committed change. */
   void secure(CopyId shard, Change change) {
     Stage stage = stages.obtain(change.write());
     stage.shard(shard).pin();
-    stage.seal(List.of(complete(shard, change)));
+    ShardStage whole = complete(shard, change);
+    // If a former gateway's chunk is just arriving, the next apply repairs the stage.
+    var _ = whole.sealIfWhole(change.manifest());
+    stage.seal(List.of(whole));
   }
 
   /** Fetches what lookups need of a committed change until it is applied. */
@@ -79,43 +98,52 @@ public final class StageFetcher {
                     node != null && node.up() && !node.leaving() && node.boot() < change.write());
   }
 
-  ShardStage complete(Stage stage, long write, CopyId id, Manifest manifest, List<String> sealers) {
+  /**
+   * Makes a shard whole and durable for a gateway. That may have lost the write, so this removes no
+   * chunk, and adds none to a stage that has become final.
+   */
+  void seal(long write, CopyId id, Manifest manifest) {
+    Stage stage = stages.obtain(write);
     ShardStage shard = stage.shard(id);
-    if (shard.matches(manifest)) {
-      return shard;
+    Wanted wanted = new Wanted(stage, write, id, manifest, false);
+    if (!wanted.isWhole()) {
+      Locks.holding(shard.fetching, () -> fetchRest(wanted, List.of()));
     }
-    Locks.holding(
-        shard.fetching,
-        () -> {
-          stage.awaitStragglers(shard, manifest, STRAGGLER_GAP);
-          List<String> failures = new ArrayList<>();
-          List<String> untried = sources(id, sealers);
-          while (!untried.isEmpty() && !shard.matches(manifest)) {
-            Node source = likeliest(untried);
-            if (source == null) {
-              break;
-            }
-            try {
-              if (!fetchSome(source, stage, write, id, manifest)) {
-                untried.remove(source.name());
-              }
-            } catch (IsochronException e) {
-              if (e.state() == SqlState.DISK_FULL) {
-                throw e; // It is this node's disk, so no other peer can help.
-              }
-              untried.remove(source.name());
-              failures.add(source.name() + ": " + e.getMessage());
-            }
-          }
-          if (!shard.matches(manifest)) {
-            if (shard.entries().size() == manifest.chunks()) {
-              shard.clear(); // Nothing is missing, so one of them is wrong.
-            }
-            throw SqlState.UNAVAILABLE.error(
-                "no peer has the rest of write %d for shard %s %s".formatted(write, id, failures));
-          }
-        });
-    return shard;
+    if (!shard.sealIfWhole(manifest)) {
+      throw SqlState.UNAVAILABLE.error("other rows of write " + write + " are arriving");
+    }
+    stage.seal(List.of(shard));
+  }
+
+  private void fetchRest(Wanted wanted, List<String> sealers) {
+    wanted.stage.awaitStragglers(wanted.shard(), wanted.manifest, STRAGGLER_GAP);
+    List<String> failures = new ArrayList<>();
+    List<String> untried = sources(wanted.id, sealers);
+    while (!untried.isEmpty() && !wanted.isWhole()) {
+      Node source = likeliest(untried);
+      if (source == null) {
+        break;
+      }
+      try {
+        if (!fetchSome(source, wanted)) {
+          untried.remove(source.name());
+        }
+      } catch (IsochronException e) {
+        if (e.state() == SqlState.DISK_FULL) {
+          throw e; // It is this node's disk, so no other peer can help.
+        }
+        untried.remove(source.name());
+        failures.add(source.name() + ": " + e.getMessage());
+      }
+    }
+    if (!wanted.isWhole()) {
+      if (wanted.isCommitted) {
+        wanted.shard().clearIfWrong(wanted.manifest);
+      }
+      throw SqlState.UNAVAILABLE.error(
+          "no peer has the rest of write %d for shard %s %s"
+              .formatted(wanted.write, wanted.id, failures));
+    }
   }
 
   /** Whether this node keeps a copy of a shard, and so will want its chunks soon. */
@@ -125,7 +153,7 @@ public final class StageFetcher {
   }
 
   /** Returns false if the peer has no more. */
-  private boolean fetchSome(Node source, Stage stage, long write, CopyId id, Manifest manifest) {
+  private boolean fetchSome(Node source, Wanted wanted) {
     boolean seemedUp = peers.seemsUp(source);
     Semaphore turns = seemedUp ? fetches : doubtfulFetches;
     turns.acquireUninterruptibly();
@@ -134,7 +162,7 @@ public final class StageFetcher {
         return true; // Those ahead found it silent, so the choice is made again.
       }
       Set<StagedChunk.Place> held = new TreeSet<>();
-      stage.shard(id).entries().forEach(entry -> held.add(entry.place));
+      wanted.shard().entries().forEach(entry -> held.add(entry.place));
       // A peer that has already timed out gets longer, in case the network is merely slow.
       Duration timeout = seemedUp ? TIMEOUT : TIMEOUT.multipliedBy(3);
       List<StagedChunk> chunks =
@@ -142,14 +170,23 @@ public final class StageFetcher {
                   peers.call(
                       source,
                       StageCalls.FETCH,
-                      new StageCalls.Fetch(write, id, manifest, held),
+                      new StageCalls.Fetch(wanted.write, wanted.id, wanted.manifest, held),
                       timeout))
               .chunks();
-      peers.scheduler().run(Scheduler.Pool.SYNC, () -> stage.store(chunks, this::isOwn));
+      peers.scheduler().run(Scheduler.Pool.SYNC, () -> store(wanted, chunks));
       return !chunks.isEmpty();
     } finally {
       turns.release();
     }
+  }
+
+  private void store(Wanted wanted, List<StagedChunk> chunks) {
+    wanted.stage.admit(
+        chunks,
+        (shard, _) ->
+            !wanted.isWhole()
+                && (wanted.isCommitted || !shard.isFinal(stages.hasCommitted(wanted.write))),
+        () -> wanted.stage.store(chunks, this::isOwn));
   }
 
   /** Every other engine node, the likeliest to have the chunks first. */

@@ -94,14 +94,18 @@ public final class StageServer {
   private Done stage(StageCalls.Chunks request) {
     stages.admit();
     Stage stage = stages.obtain(request.write());
-    boolean hasCommitted = hasCommitted(request.write());
-    if (!request.chunks().stream()
-        .allMatch(it -> stage.shard(it.shard()).takes(it.place(), hasCommitted))) {
-      throw SqlState.UNAVAILABLE.error("the stage of write " + request.write() + " is sealed");
-    }
+    stage.admit(
+        request.chunks(),
+        (shard, place) -> shard.takes(place, stages.hasCommitted(request.write())),
+        () -> store(stage, request.chunks()));
+    stage.noteArrival();
+    return Done.DONE;
+  }
+
+  private void store(Stage stage, List<StagedChunk> chunks) {
     List<StagedChunk> toWrite = new ArrayList<>();
     boolean willSeal = false;
-    for (StagedChunk chunk : request.chunks()) {
+    for (StagedChunk chunk : chunks) {
       boolean isSealer = isLikelySealer(chunk.shard(), Set.of());
       willSeal |= isSealer;
       if (isSealer || !stage.hold(chunk)) {
@@ -112,12 +116,6 @@ public final class StageServer {
     if (willSeal) {
       stage.syncAhead();
     }
-    stage.noteArrival();
-    return Done.DONE;
-  }
-
-  private boolean hasCommitted(long write) {
-    return catalog.state().stages().containsKey(write);
   }
 
   /** Whether this node is a shard's first live holder in one of its first two failure domains. */
@@ -148,17 +146,12 @@ public final class StageServer {
       stage.shard(id).pin();
       if (stage.shard(id).sealIfWhole(staged.manifest())) {
         whole.add(id);
-      } else if (!stage.shard(id).isFinal(hasCommitted(request.write()))
+      } else if (!stage.shard(id).isFinal(stages.hasCommitted(request.write()))
           && !stage.shard(id).fetching.hasQueuedThreads()) {
         sealing.put(
             id,
             scheduler.spawn(
-                Futures.asSupplier(
-                    () -> {
-                      fetcher.complete(stage, request.write(), id, staged.manifest(), List.of());
-                      var _ = stage.shard(id).sealIfWhole(staged.manifest());
-                      stage.seal(List.of(stage.shard(id)));
-                    })));
+                Futures.asSupplier(() -> fetcher.seal(request.write(), id, staged.manifest()))));
       }
     }
     if (!whole.isEmpty()) {

@@ -93,6 +93,10 @@ public final class Stages {
               Scheduler.Pool.WRITE, Futures.asSupplier(() -> recover(state, write, file))));
     }
     recovering.forEach(Futures::join);
+    // A commit that is yet to come cannot count on an earlier run's seal.
+    stages.entrySet().stream()
+        .filter(it -> hasCommitted(it.getKey()))
+        .forEach(it -> it.getValue().assumeSealed());
     RetryingTask.repeat(scheduler, "deleting spent stages", Duration.ofMillis(200), this::sweep);
   }
 
@@ -124,6 +128,10 @@ public final class Stages {
 
   long bulkBytes() {
     return limits.bulkBytes();
+  }
+
+  boolean hasCommitted(long write) {
+    return catalog.state().stages().containsKey(write);
   }
 
   @Nullable Stage find(long write) {

@@ -283,10 +283,7 @@ class StageServerTest {
               new StageFetcher(new Peers(here.catalog, here.network, here.clock), stages);
           disk.capacity(0);
 
-          assertDiskFull(
-              () ->
-                  fetcher.complete(
-                      stages.obtain(WRITE), WRITE, SHARD, chunk(0).manifest(), List.of()));
+          assertDiskFull(() -> fetcher.seal(WRITE, SHARD, chunk(0).manifest()));
           assertThat(disk.files()).isEmpty();
         });
   }
