@@ -1,11 +1,17 @@
 package io.isochron.catalog.raft;
 
+import static org.apache.ratis.thirdparty.com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
+import io.isochron.core.bytes.ByteSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -25,15 +31,41 @@ final class LogDamage {
   private static final int HEADER_BYTES = SegmentedRaftLogFormat.getHeaderLength();
   private static final Pattern NUMBER = Pattern.compile("\\d+");
 
-  /** An entry begins with its term. */
+  private static final int LENGTH_BYTES = 5;
+
+  // An entry is its term, its index and one body, which has a length of its own.
   private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
+  private static final int INDEX_TAG = LogEntryProto.INDEX_FIELD_NUMBER << 3;
+  private static final Set<Integer> BODY_TAGS =
+      Set.of(
+          LogEntryProto.STATEMACHINELOGENTRY_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED,
+          LogEntryProto.CONFIGURATIONENTRY_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED,
+          LogEntryProto.METADATAENTRY_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED);
 
   private final byte[] bytes;
 
-  private record Extent(int start, int entryStart, long end) {}
+  /** Where the zeros at the end begin. */
+  private final int used;
+
+  private record Varint(long value, int end) {}
+
+  private record Extent(int entryStart, int end) {
+    static Extent of(int entryStart, long length) {
+      return new Extent(entryStart, entryStart + (int) length + Integer.BYTES);
+    }
+
+    int entryEnd() {
+      return end - Integer.BYTES;
+    }
+  }
 
   private LogDamage(byte[] bytes) {
     this.bytes = bytes;
+    int end = bytes.length;
+    while (end > 0 && bytes[end - 1] == 0) {
+      end--;
+    }
+    used = end;
   }
 
   /**
@@ -62,67 +94,126 @@ final class LogDamage {
   }
 
   private Position scan(Position before) {
-    int used = bytes.length;
-    while (used > 0 && bytes[used - 1] == 0) {
-      used--;
-    }
     Position reach = before;
     int intactEnd = HEADER_BYTES;
     for (int at = intactEnd; at < used; at = Math.max(at + 1, intactEnd)) {
-      Extent extent = extentAt(at);
-      Position intact = extent == null ? null : read(extent);
-      if (extent != null && intact != null) {
-        reach = intact;
-        intactEnd = (int) extent.end;
+      for (Extent extent : new Extent[] {byLength(at), byEntry(at)}) {
+        Position intact = extent == null ? null : read(extent);
+        if (extent != null && intact != null) {
+          reach = intact;
+          intactEnd = extent.end;
+          break;
+        }
       }
     }
-    if (intactEnd >= used) {
+    if (intactEnd >= used || isTorn(intactEnd)) {
       return reach;
     }
-    // A crash cuts the last record short, and that one was never acknowledged.
-    Extent last = extentAt(intactEnd);
-    return last != null && last.end > used
-        ? reach
-        : new Position(reach.term(), reach.index() + 1 + recordsAfter(last, used));
+    int following =
+        Math.max(recordsAfter(intactEnd, this::byLength), recordsAfter(intactEnd, this::byEntry));
+    return new Position(reach.term(), reach.index() + 1 + following);
+  }
+
+  /**
+   * Whether a record is only cut short, as by a crash, and so was never acknowledged. All that has
+   * been written of it then agrees with its length.
+   */
+  private boolean isTorn(int start) {
+    Extent extent = byLength(start);
+    if (extent == null || extent.end <= used) {
+      return false;
+    }
+    Extent own = byEntry(start);
+    if (own != null && !own.equals(extent)) {
+      return false;
+    }
+    if (extent.entryStart < used && bytes[extent.entryStart] != TERM_TAG) {
+      return false;
+    }
+    return extent.entryEnd() >= used || hasChecksum(extent, used - extent.entryEnd());
   }
 
   /** How many whole records follow a damaged one, as far as their lengths still show. */
-  private int recordsAfter(@Nullable Extent damaged, int used) {
+  private int recordsAfter(int start, IntFunction<@Nullable Extent> measure) {
     int count = 0;
-    Extent next = damaged == null ? null : extentAt((int) damaged.end);
-    for (; next != null && next.end <= used && bytes[next.entryStart] == TERM_TAG; count++) {
-      next = extentAt((int) next.end);
+    Extent damaged = measure.apply(start);
+    Extent next = damaged == null ? null : measure.apply(damaged.end);
+    for (; next != null && next.entryEnd() < used && bytes[next.entryStart] == TERM_TAG; count++) {
+      next = measure.apply(next.end);
     }
     return count;
   }
 
-  private @Nullable Extent extentAt(int start) {
-    long length = 0;
-    for (int nth = 0; nth < 5; nth++) {
-      int next = start + nth < bytes.length ? bytes[start + nth] : 0;
-      length |= (next & 0x7fL) << (7 * nth);
-      if (next >= 0) {
-        int entryStart = start + nth + 1;
-        return length > RatisSettings.LARGEST_APPEND.getSize()
-            ? null
-            : new Extent(start, entryStart, entryStart + length + Integer.BYTES);
+  /** A record as its length has it. */
+  private @Nullable Extent byLength(int start) {
+    Varint length = varintAt(start);
+    return length == null || length.end - start > LENGTH_BYTES || !isPossible(length.value)
+        ? null
+        : Extent.of(length.end, length.value);
+  }
+
+  /** A record as its entry's own fields have it, whatever has become of its length. */
+  private @Nullable Extent byEntry(int start) {
+    for (int entryStart = start + 1; entryStart <= start + LENGTH_BYTES; entryStart++) {
+      Varint term = fieldAt(entryStart, tag -> tag == TERM_TAG);
+      Varint index = term == null ? null : fieldAt(term.end, tag -> tag == INDEX_TAG);
+      Varint body = index == null ? null : fieldAt(index.end, BODY_TAGS::contains);
+      if (body != null && isPossible(body.value)) {
+        long length = body.end - entryStart + body.value;
+        if (start + encode(length).length == entryStart) {
+          return Extent.of(entryStart, length);
+        }
       }
     }
     return null;
   }
 
-  private @Nullable Position read(Extent extent) {
-    if (extent.end > bytes.length || bytes[extent.entryStart] != TERM_TAG) {
-      return null;
+  private static boolean isPossible(long length) {
+    return length >= 0 && length <= RatisSettings.LARGEST_APPEND.getSize();
+  }
+
+  /** A field's number or length, if that has been written whole. */
+  private @Nullable Varint fieldAt(int start, IntPredicate isTag) {
+    Varint value = start < used && isTag.test(bytes[start]) ? varintAt(start + 1) : null;
+    return value != null && value.end <= used ? value : null;
+  }
+
+  private @Nullable Varint varintAt(int start) {
+    long value = 0;
+    for (int nth = 0; 7 * nth < Long.SIZE; nth++) {
+      int next = start + nth < bytes.length ? bytes[start + nth] : 0;
+      value |= (next & 0x7fL) << (7 * nth);
+      if (next >= 0) {
+        return new Varint(value, start + nth + 1);
+      }
     }
-    int entryEnd = (int) extent.end - Integer.BYTES;
+    return null;
+  }
+
+  private static byte[] encode(long length) {
+    ByteSink varint = new ByteSink();
+    varint.writeUnsigned(length);
+    return varint.toArray();
+  }
+
+  /** Whether the first so many bytes of a record's checksum are right. */
+  private boolean hasChecksum(Extent extent, int written) {
+    int entryEnd = extent.entryEnd();
     CRC32C sum = new CRC32C();
-    sum.update(bytes, extent.start, entryEnd - extent.start);
-    if ((int) sum.getValue() != ByteBuffer.wrap(bytes).getInt(entryEnd)) {
+    sum.update(encode(entryEnd - extent.entryStart));
+    sum.update(bytes, extent.entryStart, entryEnd - extent.entryStart);
+    byte[] right = ByteBuffer.allocate(Integer.BYTES).putInt((int) sum.getValue()).array();
+    return Arrays.equals(right, 0, written, bytes, entryEnd, entryEnd + written);
+  }
+
+  private @Nullable Position read(Extent extent) {
+    if (extent.end > bytes.length
+        || bytes[extent.entryStart] != TERM_TAG
+        || !hasChecksum(extent, Integer.BYTES)) {
       return null;
     }
     return Position.of(
         TermIndex.valueOf(
-            RaftImage.decode(Arrays.copyOfRange(bytes, extent.entryStart, entryEnd))));
+            RaftImage.decode(Arrays.copyOfRange(bytes, extent.entryStart, extent.entryEnd()))));
   }
 }

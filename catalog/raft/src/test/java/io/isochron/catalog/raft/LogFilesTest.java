@@ -22,6 +22,8 @@ import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogFilesTest {
   private static final Position START = new Position(1, 1);
@@ -34,12 +36,15 @@ class LogFilesTest {
   }
 
   private static byte[] entry(long index) {
+    return entry(index, "entry " + index);
+  }
+
+  private static byte[] entry(long index, String text) {
     return LogEntryProto.newBuilder()
         .setTerm(2)
         .setIndex(index)
         .setStateMachineLogEntry(
-            StateMachineLogEntryProto.newBuilder()
-                .setLogData(ByteString.copyFromUtf8("entry " + index)))
+            StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFromUtf8(text)))
         .build()
         .toByteArray();
   }
@@ -83,20 +88,61 @@ class LogFilesTest {
     LogFiles.write(folder, image(List.of(entry(2), entry(3), entry(4))));
     Path file = folder.resolve("log_inprogress_2");
     byte[] whole = Files.readAllBytes(file);
-    int lastEntry = whole.length - Integer.BYTES - entry(4).length;
 
     for (int at = 0; at < whole.length; at++) {
       Files.write(file, Arrays.copyOf(Arrays.copyOf(whole, at), 4096));
       assertThat(lostThrough(folder)).as("torn at byte %d", at).isNull();
 
-      byte[] damaged = Arrays.copyOf(whole, 4096);
-      damaged[at] ^= 0x40;
-      Files.write(file, damaged);
-      // A last record that claims to be longer looks just like a torn one.
-      if (at != lastEntry - 1) {
-        assertThat(lostThrough(folder)).as("damaged at byte %d", at).isEqualTo(new Position(2, 4));
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        byte[] damaged = Arrays.copyOf(whole, 4096);
+        damaged[at] ^= (byte) (1 << bit);
+        Files.write(file, damaged);
+        assertThat(lostThrough(folder))
+            .as("damaged at bit %d of byte %d", bit, at)
+            .isEqualTo(new Position(2, 4));
       }
     }
+  }
+
+  @Test
+  void aLongRecordThatIsTornAnywhereIsNoDamage(@TempDir Path folder) throws IOException {
+    LogFiles.write(folder, image(List.of(entry(2), entry(3, "long ".repeat(60)))));
+    Path file = folder.resolve("log_inprogress_2");
+    byte[] whole = Files.readAllBytes(file);
+
+    for (int at = 0; at < whole.length; at++) {
+      for (int size : List.of(at, 4096)) {
+        Files.write(file, Arrays.copyOf(Arrays.copyOf(whole, at), size));
+        assertThat(lostThrough(folder)).as("torn at byte %d of %d", at, size).isNull();
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "and their entries: {0}")
+  @ValueSource(booleans = {false, true})
+  void lastRecordsWhoseLengthsAreDamagedCount(boolean entriesToo, @TempDir Path folder)
+      throws IOException {
+    LogFiles.write(folder, image(List.of(entry(2), entry(3), entry(4))));
+    Path file = folder.resolve("log_inprogress_2");
+    String whole = Files.readString(file, ISO_8859_1);
+    String damaged = whole.replace((char) entry(2).length + "\b", "\177\b");
+    Files.writeString(file, entriesToo ? damaged.replace("entry", "sorry") : damaged, ISO_8859_1);
+
+    assertThat(lostThrough(folder).index()).isEqualTo(4);
+  }
+
+  @Test
+  void aDamagedLastRecordCountsThoughItsChecksumEndsInZero(@TempDir Path folder)
+      throws IOException {
+    Path file = folder.resolve("log_inprogress_2");
+    String whole = "";
+    for (int nth = 0; !whole.endsWith("\0"); nth++) {
+      LogFiles.write(folder, image(List.of(entry(2, "entry " + nth))));
+      whole = Files.readString(file, ISO_8859_1);
+    }
+    Files.writeString(file, whole.replace("entry", "sorry"), ISO_8859_1);
+
+    assertThat(lostThrough(folder)).isNotNull();
   }
 
   @Test
