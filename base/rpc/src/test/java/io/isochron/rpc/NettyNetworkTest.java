@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,9 +51,16 @@ class NettyNetworkTest {
   }
 
   private NettyNetwork network(String secret) {
+    return network(secret, 2);
+  }
+
+  private NettyNetwork network(String secret, int bulkThreads) {
     NettyNetwork network =
         new NettyNetwork(
-            new Credentials("node", secret.getBytes(UTF_8), null), 2, 2, halted::complete);
+            new Credentials("node", secret.getBytes(UTF_8), null),
+            2,
+            bulkThreads,
+            halted::complete);
     networks.add(network);
     return network;
   }
@@ -245,12 +253,19 @@ class NettyNetworkTest {
   @Test
   void callsToAPausedPeerFailRatherThanPileUp() throws IOException {
     try (ServerSocket silent = silentServer()) {
-      CompletableFuture<byte[]> last = completedFuture(Bytes.EMPTY);
+      NettyNetwork caller = network("secret", 1);
+      String paused = "127.0.0.1:" + silent.getLocalPort();
       byte[] rows = new byte[16 << 20];
-      for (int i = 0; i < 20; i++) {
-        last = client.call("127.0.0.1:" + silent.getLocalPort(), ROWS, rows, LONG);
-      }
-      assertThat(failure(last)).hasMessageContaining("too much is already waiting");
+      // In one task of the only bulk loop, so that no tick finds the peer silent in between.
+      List<CompletableFuture<byte[]>> calls =
+          CompletableFuture.supplyAsync(
+                  () ->
+                      Stream.generate(() -> caller.call(paused, ROWS, rows, LONG))
+                          .limit(20)
+                          .toList(),
+                  caller.bulkLoops())
+              .join();
+      assertThat(failure(calls.getLast())).hasMessageContaining("too much is already waiting");
     }
   }
 
