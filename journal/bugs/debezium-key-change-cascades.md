@@ -4,10 +4,10 @@
 
 **Cause.** The change comes as a delete and a create. The source has events for the rows that refer to the key, but none for those that refer to them, or to a unique column.
 
-**Fix.** In a table whose delete actions reach such rows, an `UPDATE` of the key precedes the two halves (`KeyMoves`). A delta that would end between them is cut again. If the row still has its old key at the delete, `ingest` stops.
+**Fix.** In a table whose delete actions reach such rows, an `UPDATE` of the key precedes the two halves (`KeyMoves`). [A delta may end between them](key-change-across-deltas-stops-ingest.md). If the row still has its old key at the delete, `ingest` stops.
 
 `pg_constraint` omits the foreign keys of tables that the user cannot see. So the gateway itself says whether a table's deletes reach that far (`ForeignKeyTies`, tested in `RolesTest`). A gateway of format 3 cannot.
 
 **Test.** `FeedsTest.aChangeOfKeySetsOffNoDeleteOfRowsThatTheSourceKeeps`.
 
-**Cost.** In such tables a change of key takes four statements and needs `SELECT`. One whose halves are far apart stops `ingest`.
+**Cost.** In such tables a change of key takes four statements and needs `SELECT`.

@@ -392,6 +392,39 @@ class FeedsTest extends OnCluster {
     assertThat(first.rows("TABLE depot")).hasSize(3).contains("2,8", "3,2");
   }
 
+  /** Row 1 becomes 7, after 7 has become 8. The events share a timestamp, and sort backwards. */
+  @ParameterizedTest
+  @CsvSource({"1, 2", "100, 64"})
+  void soItDoesWhereverDeltasEnd(int mostRecords, int lastPartition) throws Exception {
+    String name = "tree_" + lastPartition;
+    first.run(
+        "CREATE TABLE %s (id INT PRIMARY KEY, body TEXT, up INT REFERENCES %1$s ON UPDATE CASCADE ON DELETE CASCADE)"
+            .formatted(name),
+        "INSERT INTO %s VALUES (1, 'a', NULL), (2, 'b', 1), (3, 'c', 2), (7, 'd', 3)"
+            .formatted(name));
+    try (Admin admin = admin()) {
+      admin.createTopics(List.of(new NewTopic(name, lastPartition + 1, (short) 1))).all().get();
+    }
+    long now = System.currentTimeMillis();
+    produce(
+        List.of(
+            half(name, 1, now, EVENT.formatted("d", "before", 7, null, 1), "newkey"),
+            half(name, 0, now, EVENT.formatted("c", "after", 8, UNLOGGED, 1), "oldkey"),
+            half(name, lastPartition, now, EVENT.formatted("d", "before", 1, null, 2), "newkey"),
+            half(name, 1, now, EVENT.formatted("c", "after", 7, "\"e\"", 2), "oldkey")));
+    run("ingest %s --from kafka:/%1$s --format debezium --once --max-records %d"
+            .formatted(name, mostRecords))
+        .succeeded();
+    assertThat(first.rows("SELECT id, body, coalesce(up, 0) FROM %s ORDER BY id".formatted(name)))
+        .containsExactly("2,b,7", "3,c,2", "7,e,0", "8,d,3");
+  }
+
+  private static ProducerRecord<String, String> half(
+      String topic, int partition, long millis, String event, String header) {
+    Header other = new RecordHeader("__debezium." + header, new byte[0]);
+    return new ProducerRecord<>(topic, partition, millis, null, event, List.of(other));
+  }
+
   @Test
   void anUpdateThatLacksTheLargeValuesOfAnUnknownRowStopsIngest() throws Exception {
     first.run("CREATE TABLE compacted (id INT PRIMARY KEY, body TEXT)");

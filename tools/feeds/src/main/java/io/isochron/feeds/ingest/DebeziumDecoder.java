@@ -102,8 +102,7 @@ final class DebeziumDecoder implements Decoder {
       throw SqlState.NOT_SUPPORTED.error(lacking.refusal("it has no key to find them by"));
     }
     if (has(record, Compaction.IN_DOUBT)) {
-      throw SqlState.NOT_SUPPORTED.error(
-          lacking.refusal("Kafka may have compacted their last change away"));
+      throw SqlState.NOT_SUPPORTED.error(lacking.refusal(Unlogged.COMPACTED));
     }
     return read.as(
         envelope.op.equals("u")
@@ -151,7 +150,11 @@ final class DebeziumDecoder implements Decoder {
           "it is a tombstone whose delete Kafka no longer has, and its key is not a JSON object that names the row");
     }
     readRow(tombstone.key(), key.start(), key.schema(), true);
-    return line.finish(tombstone, true);
+    Line read = line.finish(tombstone, true);
+    // With no place in the source's log, it pairs with no create.
+    return has(tombstone, NEW_KEY)
+        ? read.as(new KeyChange.From("tombstone", line.keyValues()), null)
+        : read;
   }
 
   /** Debezium makes up the old values of columns that the source has not logged. */

@@ -39,9 +39,6 @@ final class DeltaWriter {
     /** The table is not the one that the lines were made for. */
     record TableChanged() implements Outcome {}
 
-    /** The lines ended within a change of key, so they are to be cut again from its start. */
-    record CutBadly() implements Outcome {}
-
     record Refused(BadRecord record) implements Outcome {}
   }
 
@@ -50,7 +47,6 @@ final class DeltaWriter {
   private final Position position;
   private final List<Offsets> offsets;
   private final Consumer<String> progress;
-  private boolean hasAdvanced;
 
   DeltaWriter(GatewayLink link, TargetTable table, Position position, Consumer<String> progress) {
     this.link = link;
@@ -77,7 +73,7 @@ final class DeltaWriter {
           last.followedBy(
               numbers.subList(last.firstPartition(), last.firstPartition() + last.next().size()));
       if (!next.next().equals(last.next())) {
-        Outcome outcome = commit(next, List.of(), new KeyMoves(table, List.of()), _ -> {});
+        Outcome outcome = commit(next, List.of(), _ -> {});
         if (!(outcome instanceof Outcome.Saved)) {
           return outcome;
         }
@@ -88,7 +84,8 @@ final class DeltaWriter {
   }
 
   Outcome write(List<Line> lines) throws SQLException {
-    for (List<Line> turn : SeriesOrder.turns(lines, offsets.size(), !table.key().isEmpty())) {
+    for (List<Line> turn :
+        SeriesOrder.turns(lines, offsets.size(), !table.key().isEmpty(), table.movesKeys())) {
       Outcome outcome = write(Offsets.seriesOf(turn.getFirst()), turn);
       if (!(outcome instanceof Outcome.Saved)) {
         return outcome;
@@ -108,15 +105,12 @@ final class DeltaWriter {
       return writeInHalves(series, lines);
     }
     try {
-      Outcome outcome = commit(next, runs, new KeyMoves(table, lines), progress);
+      Outcome outcome = commit(next, runs, progress);
       if (outcome instanceof Outcome.Saved) {
         offsets.set(series, next);
-        hasAdvanced = true;
       }
-      if (!(outcome instanceof Outcome.Refused)) {
+      if (!(outcome instanceof Outcome.Refused) || lines.size() == 1) {
         return outcome;
-      } else if (lines.size() == 1) {
-        return hasAdvanced && isMoved(lines.getFirst()) ? new Outcome.CutBadly() : outcome;
       }
     } catch (ServerError e) {
       String state = String.valueOf(e.getSQLState());
@@ -159,10 +153,10 @@ final class DeltaWriter {
         : first;
   }
 
-  private Outcome commit(Offsets next, List<List<Line>> runs, KeyMoves moves, Consumer<String> told)
+  private Outcome commit(Offsets next, List<List<Line>> runs, Consumer<String> told)
       throws SQLException {
     try {
-      return link.retrying(connection -> commit(connection, next, runs, moves, told));
+      return link.retrying(connection -> commit(connection, next, runs, told));
     } catch (ServerError e) {
       if (ServerError.is(e, SqlState.UNIQUE_VIOLATION)
           && !link.retrying(it -> Offsets.ofLabel(it, "delta", next.label())).isEmpty()) {
@@ -173,11 +167,7 @@ final class DeltaWriter {
   }
 
   private Outcome commit(
-      WireConnection connection,
-      Offsets next,
-      List<List<Line>> runs,
-      KeyMoves moves,
-      Consumer<String> told)
+      WireConnection connection, Offsets next, List<List<Line>> runs, Consumer<String> told)
       throws SQLException {
     connection.run(
         "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '1min'; SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL own_changes = 'visible'; SET LOCAL label = %s; SET LOCAL fingerprint = %s; LOCK TABLE %s"
@@ -192,7 +182,9 @@ final class DeltaWriter {
       return new Outcome.Overtaken();
     }
     for (List<Line> run : runs) {
-      moves.precede(connection, run.getFirst());
+      if (run.getFirst().keyChange() instanceof KeyChange.Move move) {
+        connection.run(KeyMoves.update(table, move));
+      }
       BadRecord bad = unfitAmong(connection, run);
       if (bad != null) {
         connection.run("ROLLBACK");
@@ -211,12 +203,21 @@ final class DeltaWriter {
   /** Null if the table's rows are as the lines assume. Of several lines, it may name another. */
   private @Nullable BadRecord unfitAmong(WireConnection connection, List<Line> run)
       throws SQLException {
-    if (table.movesKeys()
-        && run.getFirst().keyChange() instanceof KeyChange.From from
-        && !connection.run("SELECT 1" + table.rowsOf(List.of(from.key()))).isEmpty()) {
+    Line first = run.getFirst();
+    if (first.keyChange() instanceof KeyChange.Move move) {
+      Unlogged lacking = move.create().unlogged();
+      if (lacking != null && position.doubts(move.delete())) {
+        return unfit(move.create(), lacking.refusal(Unlogged.COMPACTED));
+      }
+    }
+    if (isMoved(first)
+        && first.effect() == Line.Effect.DELETE
+        && !connection
+            .run("SELECT 1" + table.rowsOf(List.of(requireNonNull(first.keyChange()).key())))
+            .isEmpty()) {
       return unfit(
-          run.getFirst(),
-          "it changes a row's key, but its create is not at hand, and a delete would set off ON DELETE; give the row its new key yourself, or if a row has that already, point the referring rows at it and delete the old one");
+          first,
+          "it changes a row's key, but its create has not come or the new key is taken, and a delete would set off ON DELETE; run again once the create has come, or give the row its new key yourself, or if a row has that already, point the referring rows at it and delete the old one");
     }
     if (run.stream().allMatch(it -> it.doubtfulKey() == null && it.unlogged() == null)) {
       return null;

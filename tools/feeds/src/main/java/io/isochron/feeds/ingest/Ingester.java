@@ -104,7 +104,11 @@ public final class Ingester {
             () -> ingest.format() == Ingest.Format.DEBEZIUM && admin.mayBeCompacted(),
             reader::latest);
     DeltaWriter writer = new DeltaWriter(link, table, position, progress);
-    KeyChanges rows = new KeyChanges(writer, new OldRows(link, table, position), search);
+    LineWriter rows =
+        table.movesKeys() && ingest.format() == Ingest.Format.DEBEZIUM
+            ? new KeyMoves(writer, ingest.mostRecords(), MOST_BYTES)
+            : new KeyChanges(writer, new OldRows(link, table, position), search);
+    Horizon horizon = new Horizon(reader);
     FutureTask<Outcome> writing = begin(Outcome.Saved::new);
     boolean atEnd = false;
     Outcome outcome;
@@ -117,17 +121,26 @@ public final class Ingester {
         }
         Map<Fact, List<Long>> facts =
             Map.of(Fact.EPOCHS, reader.epochs(), Fact.DOUBTS, compaction.doubtedBefore());
-        writing = begin(() -> write(writer, facts, rows, parts));
+        if (!rows.hasWrittenAll()) {
+          horizon.advance(spare);
+        }
+        long readUpToNanos = horizon.passedNanos();
+        writing = begin(() -> write(writer, facts, rows, parts, readUpToNanos));
         atEnd = spare.isEmpty() && reader.hasReached(end);
+        if (atEnd && await(writing) instanceof Outcome.Saved && !rows.hasWrittenAll()) {
+          LockSupport.parkNanos(POLL.toNanos());
+          end = reader.latest();
+          atEnd = false;
+        }
       }
     } finally {
       outcome = await(writing);
     }
     switch (outcome) {
       case Outcome.Saved() -> {
-        return atEnd && rows.hasWrittenAll();
+        return atEnd;
       }
-      case Outcome.TableChanged(), Outcome.CutBadly() -> {}
+      case Outcome.TableChanged() -> {}
       case Outcome.Overtaken() -> awaitQuiet(reader, layout, table);
       case Outcome.Refused(BadRecord record) -> {
         if (link.retrying(table::isCurrent)) {
@@ -224,8 +237,9 @@ public final class Ingester {
   private static Outcome write(
       DeltaWriter writer,
       Map<Fact, List<Long>> facts,
-      KeyChanges rows,
-      List<CompletableFuture<Decoded>> parts)
+      LineWriter rows,
+      List<CompletableFuture<Decoded>> parts,
+      long readUpToNanos)
       throws SQLException {
     for (var fact : facts.entrySet()) {
       Outcome outcome = writer.store(fact.getKey(), fact.getValue());
@@ -239,11 +253,11 @@ public final class Ingester {
       lines.addAll(decoded.lines());
       BadRecord bad = decoded.bad();
       if (bad != null) {
-        Outcome before = rows.write(lines);
+        Outcome before = rows.writeLast(lines);
         return before instanceof Outcome.Saved ? new Outcome.Refused(bad) : before;
       }
     }
-    Outcome outcome = rows.write(lines);
+    Outcome outcome = rows.write(lines, readUpToNanos);
     return lines.isEmpty() && outcome instanceof Outcome.Saved ? writer.checkPosition() : outcome;
   }
 

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * create's partition waits for the delete. No delta changes a row before such a delete, so the
  * table's history has the values however much later the create comes. One thread at a time.
  */
-final class KeyChanges {
+final class KeyChanges implements LineWriter {
   private final DeltaWriter writer;
   private final OldRows oldRows;
   private final DeleteSearch search;
@@ -36,11 +36,22 @@ final class KeyChanges {
     this.search = search;
   }
 
-  boolean hasWrittenAll() {
+  @Override
+  public boolean hasWrittenAll() {
     return waiting.isEmpty();
   }
 
-  Outcome write(List<Line> more) throws SQLException {
+  @Override
+  public Outcome write(List<Line> more, long readUpToNanos) throws SQLException {
+    return write(more);
+  }
+
+  @Override
+  public Outcome writeLast(List<Line> more) throws SQLException {
+    return write(more);
+  }
+
+  private Outcome write(List<Line> more) throws SQLException {
     return waiting.isEmpty() && more.stream().allMatch(it -> it.keyChange() == null)
         ? writer.write(more)
         : new Pass(Stream.concat(waiting.stream(), more.stream()).toList()).write();
@@ -70,7 +81,7 @@ final class KeyChanges {
           case KeyChange.To to ->
               creates.merge(to.id(), line, (one, other) -> one.unlogged() == null ? other : one);
           case KeyChange.From from -> deletes.add(from.id());
-          case null -> {}
+          case null, default -> {}
         }
       }
       moving.addAll(partitions.values());

@@ -2,59 +2,55 @@ package io.isochron.feeds.ingest;
 
 import io.isochron.client.Sql;
 import io.isochron.client.wire.WireConnection;
+import io.isochron.feeds.ingest.DeltaWriter.Outcome;
 import java.sql.SQLException;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.LongPredicate;
 
 /**
- * Changes of key that have to be updates. As deletes they would set off actions on rows for which
- * the source sends no event.
+ * Writes the lines of a table whose changes of key have to be updates. As deletes they would set
+ * off actions on rows for which the source sends no event. An update also takes along the values
+ * that a create lacks.
  */
-final class KeyMoves {
-  /** For the earlier half of each change, the update that is to precede it. */
-  private final IdentityHashMap<Line, String> updates = new IdentityHashMap<>();
+final class KeyMoves implements LineWriter {
+  private final DeltaWriter writer;
+  private final MoveOrder order;
+  private final int mostRecords;
 
-  /** Finds the changes whose halves are both among some lines, with neither key touched between. */
-  KeyMoves(TargetTable table, List<Line> lines) {
-    Map<String, Integer> begun = new HashMap<>();
-    for (int at = 0; table.movesKeys() && at < lines.size(); at++) {
-      Line later = lines.get(at);
-      KeyChange half = later.keyChange();
-      Integer start = half == null ? null : begun.put(half.id(), at);
-      if (start != null) {
-        Line earlier = lines.get(start);
-        if (lines.subList(start + 1, at).stream().noneMatch(it -> parts(earlier, it, later))) {
-          add(table, earlier, earlier, later);
-          add(table, earlier, later, earlier);
-        }
+  KeyMoves(DeltaWriter writer, int mostRecords, long mostBytes) {
+    this.writer = writer;
+    this.mostRecords = mostRecords;
+    order = new MoveOrder(mostBytes);
+  }
+
+  @Override
+  public Outcome write(List<Line> more, long readUpToNanos) throws SQLException {
+    return write(more, added -> readUpToNanos - added > DeleteSearch.LATENESS.toNanos());
+  }
+
+  @Override
+  public Outcome writeLast(List<Line> more) throws SQLException {
+    return write(more, _ -> true);
+  }
+
+  private Outcome write(List<Line> more, LongPredicate isOverdue) throws SQLException {
+    order.add(more, System.nanoTime());
+    List<Line> ready = order.take(isOverdue);
+    // A batch may have one more line for each partition, which only passes offsets.
+    int most = Math.max(mostRecords, more.size());
+    for (int from = 0; from < ready.size(); from += most) {
+      Outcome outcome =
+          writer.write(ready.subList(from, from + Math.min(most, ready.size() - from)));
+      if (!(outcome instanceof Outcome.Saved)) {
+        return outcome;
       }
     }
+    return new Outcome.Saved();
   }
 
-  /** A tombstone may repeat the delete, which does no harm. */
-  private static boolean parts(Line earlier, Line between, Line later) {
-    boolean repeats =
-        earlier.effect() == Line.Effect.DELETE && between.effect() == earlier.effect();
-    return between.hasRow()
-        && (between.keyHash() == later.keyHash()
-            || (between.keyHash() == earlier.keyHash() && !repeats));
-  }
-
-  private void add(TargetTable table, Line earlier, Line delete, Line create) {
-    if (delete.keyChange() instanceof KeyChange.From from
-        && create.keyChange() instanceof KeyChange.To to) {
-      updates.put(
-          earlier,
-          "UPDATE %s SET (%s) = ROW%s WHERE (%2$s) = %s AND NOT EXISTS (SELECT 1%s)"
-              .formatted(
-                  table.sqlName(),
-                  Sql.identifiers(table.key()),
-                  to.key(),
-                  from.key(),
-                  table.rowsOf(List.of(to.key()))));
-    }
+  @Override
+  public boolean hasWrittenAll() {
+    return order.isEmpty();
   }
 
   /** Whether a delete's actions reach further than the rows that refer to the table's key. */
@@ -72,11 +68,14 @@ final class KeyMoves {
         .isEmpty();
   }
 
-  /** Gives a row its new key, if a line begins that change. Its delete then finds no row. */
-  void precede(WireConnection connection, Line line) throws SQLException {
-    String update = updates.get(line);
-    if (update != null) {
-      connection.run(update);
-    }
+  /** Gives a row its new key, unless another has that. The move's delete then finds no row. */
+  static String update(TargetTable table, KeyChange.Move move) {
+    return "UPDATE %s SET (%s) = ROW%s WHERE (%2$s) = %s AND NOT EXISTS (SELECT 1%s)"
+        .formatted(
+            table.sqlName(),
+            Sql.identifiers(table.key()),
+            move.newKey(),
+            move.oldKey(),
+            table.rowsOf(List.of(move.newKey())));
   }
 }

@@ -18,10 +18,10 @@ record OldRows(GatewayLink link, TargetTable table, Position position) {
    * table cannot vouch for them.
    */
   byte[] valuesBefore(Line delete, List<String> columns) throws SQLException {
-    if (delete.offset() < position.of(Position.Fact.DOUBTS).get(delete.partition())) {
+    if (position.doubts(delete)) {
       return Bytes.EMPTY;
     }
-    String key = ((KeyChange.From) requireNonNull(delete.keyChange())).key();
+    String key = requireNonNull(delete.keyChange()).key();
     String query = "SELECT " + Sql.identifiers(columns) + table.rowsOf(List.of(key));
     if (!position.hasApplied(delete)) {
       return link.retrying(it -> row(it, query));

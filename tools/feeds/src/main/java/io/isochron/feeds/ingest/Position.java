@@ -72,6 +72,11 @@ final class Position {
     return line.offset() < of(Fact.OFFSETS).get(line.partition());
   }
 
+  /** Whether Kafka may have compacted away a change of the line's row that was never read. */
+  boolean doubts(Line line) {
+    return line.offset() < of(Fact.DOUBTS).get(line.partition());
+  }
+
   long deltaThatApplied(WireConnection connection, Line line) throws SQLException {
     return series(Fact.OFFSETS).get(Offsets.seriesOf(line)).deltaThatApplied(connection, line);
   }

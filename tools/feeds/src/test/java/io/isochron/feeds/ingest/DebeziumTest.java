@@ -79,6 +79,18 @@ class DebeziumTest {
   }
 
   @Test
+  void suchATombstoneIsStillHalfOfAChangeOfKey() throws Exception {
+    ConsumerRecord<byte[], byte[]> record =
+        new ConsumerRecord<>("topic", 0, 0, json("{'id':4}"), null);
+    record
+        .headers()
+        .add(TopicReader.AFTER_GAP, new byte[0])
+        .add(DebeziumDecoder.NEW_KEY, new byte[0]);
+    Line line = new DebeziumDecoder(new LineBuilder(TABLE, false), connector).decode(record);
+    assertThat(line.keyChange()).isInstanceOf(KeyChange.From.class);
+  }
+
+  @Test
   void aDefaultThatMayStandForNullIsRefused() {
     String schema = "'field':'n','type':'int32','default':5,'optional':";
     assertThat(created(schema + true, "'n':5")).contains("replace.null.with.default");
