@@ -15,7 +15,7 @@ Three tests had failed by chance: `OldCatalogFolderTest`, and the fault tests `b
 | An `INSERT` into the embedded ClickHouse could wait for ever | [Its input is closed](bugs/embedded-clickhouse-waits-on-its-input.md) |
 | The end of the output did not name the failed test | `./isochron test` repeats the failures last |
 | `StandbyTest` took a trailing consumer for a standby that had lost its history | It waits until the first delta that the standby missed is given up |
-| `StandbyTest` compared tags while that of a stopped watcher's backup had yet to expire (by the times in its log) | The case that stops the watcher drops that one tag |
+| `StandbyTest` compared tags while that of a stopped watcher's backup had yet to expire (by the times in its log) | [A watcher that is stopped drops its tag](bugs/stopped-watcher-leaves-its-tag.md) |
 
 A model that wrote none of these changes compared the tests. It found the new wait of `bursts` acceptable though not identical, and noted that the idle class lightens the fault tests' load.
 It found `power-cuts` weaker while that ran only with `start_with_member_absent`. The case now begins under the default gate, and another model has checked that.

@@ -119,14 +119,30 @@ public final class Backup {
     return take(operator, place, (_, _) -> {});
   }
 
+  /** For a backup that nobody resumes. Its tag goes at once if the process is told to end. */
+  public static Contents takeOnce(Operator operator, BackupLocation place) {
+    try (PinCloser closer = new PinCloser()) {
+      return take(
+          operator, place, state -> closer.watch(() -> Pin.first(operator, state)), (_, _) -> {});
+    }
+  }
+
   private static Contents take(
       Operator operator, BackupLocation place, ObjLongConsumer<CatalogState> onBegun) {
+    return take(operator, place, state -> Pin.first(operator, state), onBegun);
+  }
+
+  private static Contents take(
+      Operator operator,
+      BackupLocation place,
+      Function<CatalogState, Pin> pinning,
+      ObjLongConsumer<CatalogState> onBegun) {
     RetryingCalls calls = new RetryingCalls(operator);
     for (int tries = 1; ; tries++) {
       CatalogState state = latest(calls);
       Pin pin;
       try {
-        pin = Pin.first(operator, state);
+        pin = pinning.apply(state);
       } catch (IsochronException e) {
         if (tries == TRIES_TO_PIN) {
           throw e;

@@ -1,6 +1,7 @@
 package io.isochron.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class StandbyTest extends OnTwoSites {
@@ -192,6 +194,27 @@ class StandbyTest extends OnTwoSites {
     assertThat(follow(cluster, cluster).failed()).contains("of its own");
   }
 
+  @Test
+  @Order(2)
+  @ExpectedToFail(
+      value = "a standby cannot tell whether a REVOKE came with the drop",
+      withExceptions = SQLException.class)
+  void aHeldCursorOutlivesTheDropOfWhatItHasRead() throws Exception {
+    first.run("CREATE VIEW brief AS SELECT 1 AS n", "GRANT SELECT ON brief TO ann");
+    String url =
+        "jdbc:postgresql://%s/isochron".formatted(standby.connection().gateways().getFirst());
+    try (Client copy = connect(standby);
+        Client ann = new Client(DriverManager.getConnection(url, "ann", "a-long-password"))) {
+      awaitLevel(first, copy);
+      assertThatNoException()
+          .isThrownBy(() -> ann.run("DECLARE held CURSOR WITH HOLD FOR TABLE brief"));
+      first.run("DROP VIEW brief");
+      awaitLevel(first, copy);
+      ann.refusal("42P01", "TABLE brief");
+      assertThat(ann.rows("FETCH ALL FROM held")).containsExactly("1");
+    }
+  }
+
   private static String roleReached(String wanted, LocalCluster one, LocalCluster other)
       throws SQLException {
     String url =
@@ -290,19 +313,20 @@ class StandbyTest extends OnTwoSites {
       file.write(new ClusterConfig(config.tls(), null, config.pace(), config.nodes()));
       assertThat(follow(cluster, standby).failed()).contains("has cold history");
       assertThat(copy.rows(ALL)).isNotEmpty();
+
+      // The refused command has started a watcher, which tries the same.
+      String pins = "SELECT name FROM sys.tags WHERE name LIKE 'backup-%'";
+      while (first.rows(pins).isEmpty()) {
+        Thread.sleep(5);
+      }
+      standby.standbyWatcher().stop();
+      assertThat(first.rows(pins)).isEmpty();
       file.write(config);
     }
     assertThat(follow(cluster, standby).succeeded()).contains("starting from");
     assertThat(formerFile).doesNotExist();
     assertHasAllOfEarly();
     assertThat(data).isSymbolicLink();
-
-    // The refused command started a watcher, which the last may have stopped within its backup.
-    List<String> pins = first.rows("SELECT name FROM sys.tags WHERE name LIKE 'backup-%'");
-    assertThat(pins).hasSizeLessThan(2);
-    for (String pin : pins) {
-      first.run("DROP TAG IF EXISTS \"%s\"".formatted(pin));
-    }
   }
 
   private long writeAndTruncate() throws Exception {

@@ -76,7 +76,7 @@ public final class Standby {
    */
   public CatalogState takeSnapshot(BackupLocation place) {
     holdHistoryFrom(source.head().delta());
-    return Backup.take(primary, place).state();
+    return Backup.takeOnce(primary, place).state();
   }
 
   private void holdHistoryFrom(long delta) {

@@ -4,6 +4,7 @@ import io.isochron.config.ConfigFile;
 import io.isochron.config.TextFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,6 +17,9 @@ public final class StandbyWatcher {
   public static final String OPTION = "--watch";
 
   static final String NAME = "standby-watcher";
+
+  /** Time for it to drop the tag of a snapshot that it is taking. */
+  private static final Duration GRACE = Duration.ofSeconds(10);
 
   private static final List<String> JVM_OPTIONS =
       List.of(
@@ -67,10 +71,12 @@ public final class StandbyWatcher {
     }
   }
 
-  /** Kills the process, unless it is this one. Another run can finish whatever it was doing. */
+  /** Ends the process, unless it is this one. Another run can finish whatever it was doing. */
   public void stop() {
-    if (process.process().filter(it -> !it.equals(ProcessHandle.current())).isPresent()) {
-      process.reap(System.nanoTime());
+    ProcessHandle running = process.process().orElse(null);
+    if (running != null && !running.equals(ProcessHandle.current())) {
+      running.destroy();
+      process.reap(System.nanoTime() + GRACE.toNanos());
     }
   }
 
