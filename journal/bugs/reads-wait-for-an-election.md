@@ -10,3 +10,6 @@ Letting the usual proof pass over such entries would have been smaller, but `sys
 **Test.** `FreshnessTest.readsGoOnWithNoLeaderAfterAnEntryThatIsNoCommit` and the two after it; `NoMajorityTest.withoutALeaderTablesAreReadThoughAWriteHasOpenedUnheard`. Every simulation checks that no bookkeeping changes a read.
 
 **Cost.** While reads wait, a node sends each member up to 40 more requests a second. A member of format 3 does not answer them.
+
+**Still open.** System views, sequences and reads in a write wait. An entry that the dead leader logged last may be on one survivor alone, and then it may have been acknowledged, or may yet be dropped.
+Showing it and hiding it can each be wrong, and only the next leader decides which. A sequence may also need an entry of its own. `FreshnessTest.soDoReadsOfSystemViewsAndSequences` is expected to fail.

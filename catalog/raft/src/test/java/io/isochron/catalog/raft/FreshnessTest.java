@@ -9,6 +9,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.ProbeReply;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Futures;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The probe against real members. A member that is cut off goes on believing that it leads. */
 @Timeout(180)
@@ -153,6 +155,22 @@ class FreshnessTest {
       assertThat(proven.state().lastDelta()).isEqualTo(deltas);
       assertThat(proven.scope()).isEqualTo(Catalog.Scope.TABLES);
       assertCannotTell(reader);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a leader can say whether that entry has committed, and sys.writes shows it",
+      withExceptions = IsochronException.class)
+  void soDoReadsOfSystemViewsAndSequences() {
+    try (Members members = new Members(root, THREE, 1000).form()) {
+      Catalog reader = members.join("gateway-1");
+      Catalog writer = members.join("gateway-2");
+      settle(members, reader, THREE);
+      var open = new Command.Open("ada", new Command.Claim(List.of(), null, "label", false));
+      loseLeaderAfterUnheard(members, () -> writer.submit(open, members.deadline()));
+
+      assertThat(Futures.join(reader.fresh(Duration.ofSeconds(1))).writes()).hasSize(1);
     }
   }
 
