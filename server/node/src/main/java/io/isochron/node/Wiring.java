@@ -167,13 +167,13 @@ public final class Wiring {
     Catalog catalog =
         known.isEmpty() || member != null
             ? join(members, known.orElse(null))
-            : new KnownMembers(folder.disk(known.get()), scheduler)
-                .introducing(network, () -> join(members, known.get()));
+            : new KnownMembers(folder.disk(known.get()), network, scheduler)
+                .introducing(() -> join(members, known.get()));
     UUID cluster = catalog.state().clusterId();
     network.belongTo(cluster);
     Network peers = network.enter(eraOfThisRun(catalog));
     if (member == null) {
-      new KnownMembers(folder.disk(cluster), scheduler).follow(catalog);
+      new KnownMembers(folder.disk(cluster), network, scheduler).follow(catalog);
     }
     health.joined();
     Disk disk = folder.claim(cluster);

@@ -3,6 +3,7 @@ package io.isochron.catalog.raft;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
@@ -95,7 +96,8 @@ final class Gate {
       return;
     }
     Position change = stored.lastCommittedChange();
-    if (next.endOfTerm(change.term()) < change.index()) {
+    if (next.endOfTerm(change.term()) < change.index()
+        || hasLeft(next.committedState().lineage(), committed)) {
       throw waiting(
           "the operator: %s has committed entries that the others lack, up to delta %d at least; to keep them, stop all members, set aside the others' folders and run `cluster recover`; to give them up, set aside this one's"
               .formatted(self, committed.lastDelta()));
@@ -109,6 +111,12 @@ final class Gate {
           kept + 1,
           stored.last().index());
     }
+  }
+
+  /** Whether a catalog went its own way before a state. It may have used the same terms since. */
+  private static boolean hasLeft(Lineage catalog, CatalogState committed) {
+    return catalog.firstNotIn(committed.lineage()) != null
+        && catalog.lastSharedIndex(committed.lineage()) < committed.index();
   }
 
   private Verdict decide(MemberStatus own, @Nullable RaftImage stored) {
@@ -261,8 +269,19 @@ final class Gate {
     boolean needsSpares = !log.unused() && empty.stream().anyMatch(log.voters().all()::containsKey);
     // Old disks may not know of the latest voters, whom only a configuration then names.
     Set<String> silent = lastRoll.missingFrom(statuses, needsSpares);
+    Set<String> withSpares = lastRoll.missingFrom(statuses, true);
+    if (!withSpares.equals(silent) && hasMissedSeating(image, lastRoll)) {
+      silent = withSpares;
+    }
     long term = statuses.stream().mapToLong(MemberStatus::term).max().orElseThrow();
     return new Census(image, log, silent, empty, term);
+  }
+
+  /** Whether a node that answers has seen the spares change after the end of a log. */
+  private boolean hasMissedSeating(RaftImage image, Roll roll) {
+    return peers.askAll(roll.witnesses(), CatalogMethods.SEATING).values().stream()
+        .filter(seen -> seen.bindsOn(image.committedState()))
+        .anyMatch(seen -> image.last().isBefore(new Position(seen.lineage().term(), seen.index())));
   }
 
   private RaftImage copy(MemberStatus best, Map<String, MemberStatus> others) {

@@ -234,6 +234,9 @@ final class RatisMachine extends BaseStateMachine {
               CompletableFuture<Outcome> own = held.add(entry);
               for (HeldEntries.Held next : held.release()) {
                 if (next.logged().hasConfigurationEntry()) {
+                  if (!voters.former().isEmpty()) {
+                    beginSnapshot(); // A gate can then tell a catalog that never had this change.
+                  }
                   voters =
                       Voters.of(next.logged().getIndex(), next.logged().getConfigurationEntry());
                   replica.skip(next.logged().getIndex());

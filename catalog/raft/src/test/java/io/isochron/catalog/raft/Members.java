@@ -259,12 +259,11 @@ final class Members implements AutoCloseable {
     stop(name);
     Run run = new Run(name);
     runs.put(name, run);
-    KnownMembers known = new KnownMembers(new LocalDisk(folder(name), cluster), run.scheduler);
+    KnownMembers known = new KnownMembers(new LocalDisk(folder(name), cluster), run, run.scheduler);
     return run.scheduler.spawn(
         () -> {
           Catalog catalog =
               known.introducing(
-                  run,
                   () -> {
                     CatalogClient client =
                         CatalogClient.join(run, run.scheduler, seeds(), node(name), cluster);

@@ -11,10 +11,13 @@ import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.Node;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SparesTest {
   private static final String SPARE = "catalog-4";
   private static final List<String> ALL = List.of("catalog-1", "catalog-2", "catalog-3", SPARE);
+
+  private static final List<String> TWO_SPARES = List.of(SPARE, "catalog-5");
 
   @TempDir Path root;
 
@@ -93,60 +98,135 @@ class SparesTest {
     }
   }
 
+  /** Leaves gateway-2 running, with the spares on its disk. */
+  private static void noteSpares(Members members, Catalog catalog) {
+    members.joinWithDisk("gateway-2", catalog.state().clusterId()).join();
+    members.await(
+        "it has noted them", () -> Files.exists(members.folder("gateway-2").resolve("spares")));
+  }
+
+  /** Leaves all stopped, and gives the last delta. */
+  private static long hideTwoExchanges(Members members, int oldDisks) throws IOException {
+    Catalog catalog = members.join("gateway-1");
+    TWO_SPARES.forEach(
+        it -> members.admin().addMember(members.node(it).asSpare(true), members.deadline()));
+    members.commit(catalog, 1);
+    members.stopAll(THREE);
+    for (String name : THREE) {
+      members.copyFolder(name, "old-" + name);
+      members.start(name);
+    }
+    THREE.forEach(members::awaitRunning);
+    members.commit(catalog, 1);
+    // As a follower that is level, it has all that the first spare's snapshot will.
+    members.stop("catalog-3");
+    members.start("catalog-3");
+    members.awaitRunning("catalog-3");
+    for (int nth = 0; nth < TWO_SPARES.size(); nth++) {
+      String spare = TWO_SPARES.get(nth);
+      members.stop(THREE.reversed().get(nth));
+      members.startBeside(spare, Members.FIVE);
+      members.await(spare + " votes", () -> !catalog.state().nodes().get(spare).spare());
+    }
+    members.startBeside("catalog-2", Members.FIVE);
+    members.await(
+        "it has dropped its log",
+        () -> members.status("catalog-2").filter(it -> it.log() == null).isPresent());
+    long deltas = members.commit(catalog, 1);
+    noteSpares(members, catalog);
+    members.stop("gateway-2");
+    members.stop("gateway-1");
+    members.stopAll(Members.FIVE);
+    for (String name : THREE.subList(0, oldDisks)) {
+      members.copyFolder("old-" + name, name);
+    }
+
+    return deltas;
+  }
+
+  private static void outgrowTheSparesTerm(Members members) {
+    long term = new RaftFolder(members.folder(SPARE), SPARE).read().term();
+    while (members.member(members.leaderAmong(THREE)).running().term() <= term) {
+      String leader = members.leaderAmong(THREE);
+      members.stop(leader);
+      members.start(leader);
+      members.awaitRunning(leader);
+    }
+  }
+
   @ParameterizedTest(name = "{0} old disks")
   @ValueSource(ints = {1, 2})
   void oldDisksThatHideTwoExchangesCostNoDelta(int oldDisks) throws IOException {
-    List<String> spares = List.of(SPARE, "catalog-5");
     try (Members members = new Members(root, THREE, 10_000).form()) {
-      Catalog catalog = members.join("gateway-1");
-      spares.forEach(
-          it -> members.admin().addMember(members.node(it).asSpare(true), members.deadline()));
-      members.commit(catalog, 1);
-      members.stopAll(THREE);
-      for (String name : THREE) {
-        members.copyFolder(name, "old-" + name);
-        members.start(name);
-      }
-      THREE.forEach(members::awaitRunning);
-      members.commit(catalog, 1);
-      // As a follower that is level, it has all that the first spare's snapshot will.
-      members.stop("catalog-3");
-      members.start("catalog-3");
-      members.awaitRunning("catalog-3");
-      for (int nth = 0; nth < spares.size(); nth++) {
-        String spare = spares.get(nth);
-        members.stop(THREE.reversed().get(nth));
-        members.startBeside(spare, Members.FIVE);
-        members.await(spare + " votes", () -> !catalog.state().nodes().get(spare).spare());
-      }
-      members.startBeside("catalog-2", Members.FIVE);
-      members.await(
-          "it has dropped its log",
-          () -> members.status("catalog-2").filter(it -> it.log() == null).isPresent());
-      long deltas = members.commit(catalog, 1);
-      members.stop("gateway-1");
-      members.stopAll(Members.FIVE);
-      for (String name : THREE.subList(0, oldDisks)) {
-        members.copyFolder("old-" + name, name);
-      }
-
+      long deltas = hideTwoExchanges(members, oldDisks);
       THREE.forEach(members::start);
       if (oldDisks == 1) {
-        THREE.forEach(name -> members.awaitWaitingFor(name, spares + " to answer"));
-        spares.forEach(name -> members.startBeside(name, Members.FIVE));
+        THREE.forEach(name -> members.awaitWaitingFor(name, TWO_SPARES + " to answer"));
+        TWO_SPARES.forEach(name -> members.startBeside(name, Members.FIVE));
         members.assertHolds(members.join("gateway-1"), deltas);
       } else {
         THREE.forEach(members::awaitRunning);
-        long term = new RaftFolder(members.folder(SPARE), SPARE).read().term();
-        while (members.member(members.leaderAmong(THREE)).running().term() <= term) {
-          String leader = members.leaderAmong(THREE);
-          members.stop(leader);
-          members.start(leader);
-          members.awaitRunning(leader);
-        }
+        outgrowTheSparesTerm(members);
         members.startBeside(SPARE, Members.FIVE);
         members.awaitWaitingFor(SPARE, "has committed entries that the others lack");
       }
+    }
+  }
+
+  @Test
+  void aNodeThatSawTheExchangesHasTwoOldDisksWaitForTheSpares() throws IOException {
+    try (Members members = new Members(root, THREE, 10_000).form()) {
+      UUID cluster = members.member("catalog-1").clusterId().join();
+      long deltas = hideTwoExchanges(members, 2);
+      CompletableFuture<Catalog> gateway = members.joinWithDisk("gateway-2", cluster);
+      THREE.forEach(members::start);
+      THREE.forEach(name -> members.awaitWaitingFor(name, TWO_SPARES + " to answer"));
+
+      TWO_SPARES.forEach(name -> members.startBeside(name, Members.FIVE));
+      members.assertHolds(gateway.join(), deltas);
+    }
+  }
+
+  @Test
+  void anOldCatalogThatStartsAloneIsRefusedAndTheSparesKeepEveryDelta() throws IOException {
+    try (Members members = new Members(root, THREE, 10_000).form()) {
+      UUID cluster = members.member("catalog-1").clusterId().join();
+      long deltas = hideTwoExchanges(members, 2);
+      THREE.forEach(members::start);
+      // It uses the true catalog's term again, and gets further in it.
+      Catalog unaware = members.join("gateway-1");
+      RaftImage kept = new RaftFolder(members.folder(SPARE), SPARE).read().image();
+      while (unaware.state().index() <= kept.last().index()) {
+        members.commit(unaware, 1);
+      }
+      assertThatThrownBy(members.joinWithDisk("gateway-2", cluster)::join)
+          .hasMessageContaining("saw the spares [catalog-2, catalog-3]");
+      outgrowTheSparesTerm(members);
+      TWO_SPARES.forEach(name -> members.startBeside(name, Members.FIVE));
+      TWO_SPARES.forEach(
+          name -> members.awaitWaitingFor(name, "has committed entries that the others lack"));
+
+      members.stopAll(List.of("gateway-1", "gateway-2"));
+      members.stopAll(Members.FIVE);
+      THREE.forEach(members::wipe);
+      Members.FIVE.forEach(name -> members.startBeside(name, Members.FIVE));
+      members.leaderAmong(Members.FIVE);
+      members.assertHolds(members.joinWithDisk("gateway-2", cluster).join(), deltas);
+    }
+  }
+
+  @Test
+  void aRestartNeedsNoSpareThoughANodeKnowsOfIt() {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Catalog catalog = members.join("gateway-1");
+      addSpare(members);
+      long deltas = members.commit(catalog, 3);
+      noteSpares(members, catalog);
+      members.stopAll(ALL);
+      CompletableFuture<Catalog> gateway =
+          members.joinWithDisk("gateway-2", catalog.state().clusterId());
+      THREE.forEach(members::start);
+      members.assertHolds(gateway.join(), deltas);
     }
   }
 

@@ -97,6 +97,10 @@ public final class CatalogMethods {
   public static final Method<Done, Followed> FOLLOWED =
       Method.of("catalog.followed", Lane.CONTROL, Done.class, Followed.class);
 
+  /** Answered by every gateway and engine node, even while it waits for the catalog. */
+  public static final Method<Done, Seating> SEATING =
+      Method.of("catalog.seating", Lane.CONTROL, Done.class, Seating.class);
+
   /** Answered by the leader, to a run that has not ended. */
   public static final Method<Boot, Replicated> REPLICATED =
       Method.of("catalog.replicated", Lane.CONTROL, Boot.class, Replicated.class);
