@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -15,6 +16,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Advisory locks are exclusive across gateways, and end as PostgreSQL's do. */
 class AdvisoryLocksTest extends GatewayTest {
@@ -140,9 +143,45 @@ class AdvisoryLocksTest extends GatewayTest {
     awaitNone("SELECT 1 FROM pg_stat_activity WHERE pid = " + pid);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM #_view",
+        "SELECT count(*) FROM # FOR SYSTEM_TIME AS OF DELTA @",
+        "SELECT name FROM # FOR SYSTEM_TIME AS OF DELTA @ WHERE id = 1",
+        "SELECT name FROM # WHERE id = 1",
+        "CHECK TABLE # AS OF DELTA @"
+      })
+  void norDoesItRead(String query) throws Exception {
+    String read = query.replace("@", Long.toString(loaded));
+    one.run("CREATE VIEW #_view AS SELECT * FROM #");
+    one.run("SELECT pg_advisory_lock(1)");
+    assertThat(one.run(read)).isNotEmpty();
+    // The gateway has yet to hear of the loss, so nothing but the read can end the session.
+    LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
+    CatalogState held = catalog.state();
+    catalog.show(held, held);
+    Catalog other = SmallCluster.CATALOGS.getLast();
+    markFirstGatewayDownAndUpThrough(other);
+    catalog.show(held, other.state());
+    one.refuses(SqlState.TERMINATED, read);
+  }
+
+  @Test
+  void itsHolderReadsANamedDeltaWithoutAMajority() throws SQLException {
+    one.run("SELECT pg_advisory_lock(1)");
+    SmallCluster.CATALOGS.getFirst().loseMajority();
+    assertThat(
+            one.run("SELECT name FROM # FOR SYSTEM_TIME AS OF DELTA " + loaded + " WHERE id = 1"))
+        .isEqualTo("a");
+  }
+
   private static void markFirstGatewayDownAndUp() {
     SmallCluster.CATALOGS.getFirst().behave();
-    Catalog other = SmallCluster.CATALOGS.getLast();
+    markFirstGatewayDownAndUpThrough(SmallCluster.CATALOGS.getLast());
+  }
+
+  private static void markFirstGatewayDownAndUpThrough(Catalog other) {
     for (boolean up : List.of(false, true)) {
       other.submit(
           new Command.Mark(SmallCluster.CATALOGS.getFirst().boot(), up),

@@ -58,6 +58,9 @@ abstract class EarlyRead<T> {
 
   /** Nothing, if the general path must answer. */
   final CompletableFuture<Optional<Found<T>>> run() {
+    if (session.advisoryLocks().holdsAny()) {
+      return completedFuture(Optional.empty()); // No proof here shows that it still has them.
+    }
     CatalogState proven = hasOpenWrite() ? null : session.cluster().catalog().freshNow();
     CompletableFuture<Optional<Found<T>>> found = proven == null ? aheadOfTheFeed() : at(proven);
     return found.isDone() ? found : session.cancellation().race(found);

@@ -42,7 +42,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +136,15 @@ public final class Snapshot implements Tables {
 
   void fetchForPast() {
     if (catalog == null && needed == Scope.PAST_DELTAS) {
-      var _ = take(session.cluster().provenForPast(settings));
+      Catalog.Proven found =
+          session.cancellation().await(session.cluster().provenForPast(settings));
+      // Without a majority it has all that any gateway knows. A proof for tables can miss a loss.
+      if (found.scope() == Scope.TABLES && session.advisoryLocks().holdsAny()) {
+        use(session.catalogView());
+      } else {
+        session.advisoryLocks().requireHeld(found.state());
+        var _ = take(found);
+      }
     }
   }
 
@@ -148,8 +155,7 @@ public final class Snapshot implements Tables {
     }
   }
 
-  private CatalogView take(CompletableFuture<Catalog.Proven> proof) {
-    Catalog.Proven found = session.cancellation().await(proof);
+  private CatalogView take(Catalog.Proven found) {
     var _ = session.rights(found.state());
     proven = found.scope();
     catalog = CatalogView.of(found.state());
@@ -184,7 +190,7 @@ public final class Snapshot implements Tables {
   private CatalogView catalog() {
     // Only a fresh state shows that a session still has its advisory locks.
     if (catalog == null && needed == Scope.TABLES && !session.advisoryLocks().holdsAny()) {
-      return take(session.cluster().provenForTables(settings));
+      return take(session.cancellation().await(session.cluster().provenForTables(settings)));
     } else if (catalog == null) {
       catalog = session.catalogView();
     }
