@@ -51,6 +51,47 @@ class PastNamesTest extends GatewayTest {
     one.refuses(SqlState.ROLLED_BACK, change);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GRANT SELECT ON # TO #_u",
+        "REVOKE SELECT ON # FROM #_u",
+        "ALTER TABLE # OWNER TO #_u",
+        "COMMENT ON COLUMN #.n IS 'secret'",
+        "CREATE SEQUENCE #_q OWNED BY #.n",
+        "CREATE TABLE #_child (id BIGINT REFERENCES #)",
+        "CREATE TABLE #_like (LIKE #)",
+        "CREATE VIEW #_v AS TABLE #",
+        "UPDATE #_log SET n = 0; CREATE TAG #_tag FOR TABLE #_log, #"
+      })
+  void norDoesItDefineAnythingOnAnother(String definition) throws SQLException {
+    var _ = createTwin("#_new");
+    var _ = createTwin("#_log");
+    one.run("CREATE USER #_u");
+    one.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE #");
+    two.run(SWAP);
+    one.refuses(SqlState.ROLLED_BACK, definition);
+    one.run("ROLLBACK");
+    one.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE #");
+    one.run("ALTER TABLE # RENAME TO #_new; ALTER TABLE #_old RENAME TO #");
+    one.run(definition + "; COMMIT");
+  }
+
+  @Test
+  void norDoesItGrantAViewThatHasTakenItsTablesName() throws SQLException {
+    one.run("CREATE USER #_u");
+    one.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE #");
+    two.run("ALTER TABLE # RENAME TO #_old; CREATE VIEW # AS SELECT 'secret' AS s");
+    one.refuses(SqlState.ROLLED_BACK, "GRANT SELECT ON # TO #_u");
+  }
+
+  @Test
+  void aTagIsOfTheTableThatAQueryReadsAtItsDelta() throws SQLException {
+    var _ = hideBehindAnother();
+    one.run("CREATE TAG #_tag AS OF DELTA " + loaded + " FOR TABLE #");
+    assertThat(one.run("SELECT sum(n) FROM # FOR SYSTEM_TIME AS OF TAG #_tag")).isEqualTo("30");
+  }
+
   @Test
   void inAViewOneNameCanMeanAViewAndTheTableThatHadItBefore() throws SQLException {
     one.run("ALTER TABLE # RENAME TO #_old");

@@ -40,6 +40,9 @@ public final class CommentDefinitions {
             "COMMENT ON %s cannot name \"%s\""
                 .formatted(statement.kind().name().replace('_', ' '), statement.on()));
       }
+      if (statement.kind() != Statement.SetComment.Kind.INDEX) {
+        ReadRules.requireAsRead(session, state, statement.on(), thing);
+      }
       comment =
           switch (statement.kind()) {
             case COLUMN -> new Comment(Comment.Part.COLUMN, statement.part(), statement.text());

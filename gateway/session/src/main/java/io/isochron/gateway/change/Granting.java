@@ -61,6 +61,7 @@ public final class Granting {
     Optional<Securable> thing = find(state, session.searchPath().find(state, statement.name()));
     if (thing.isPresent() || !statement.ifExists()) {
       Securable found = thing.orElseThrow(() -> ReadRules.undefined(statement.name().toString()));
+      ReadRules.requireAsRead(session, state, statement.name(), found);
       setOwner(session, state, found, statement.owner());
     }
     return new Result.Completed(tag);
@@ -192,7 +193,9 @@ public final class Granting {
   /** Failing all else, a name means what a dropped table was called before a rename. */
   private static String stored(SessionState session, CatalogState state, TableName name) {
     String stored = session.searchPath().find(state, name);
-    return find(state, stored).isPresent()
+    Optional<Securable> found = find(state, stored);
+    found.ifPresent(thing -> ReadRules.requireAsRead(session, state, name, thing));
+    return found.isPresent()
         ? stored
         : session
             .searchPath()

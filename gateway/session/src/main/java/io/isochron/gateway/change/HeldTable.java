@@ -50,7 +50,7 @@ final class HeldTable {
                   : List.of(table.id());
             },
             ids -> ids.forEach(id -> session.transaction().lockAsItIs(id, session.settings())));
-    return take(session, ReadRules.latest(locked, session.searchPath(), name));
+    return take(session, ReadRules.toDefine(session, locked, name));
   }
 
   SessionState session() {

@@ -13,8 +13,8 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
 import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.StoredExpression;
-import io.isochron.gateway.constraint.Violations;
 import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.session.RelationNames;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.IndexNames;
@@ -198,20 +198,8 @@ public final class IndexDefinitions {
     return false;
   }
 
-  /** The table whose primary key's index has this name. */
   private static Optional<Table> keyedBy(CatalogState state, String name) {
-    return state.tables().values().stream()
-        .filter(
-            table ->
-                table.droppedAt() == 0
-                    && !table.schema().hasHiddenKey()
-                    && keyName(state, table).equals(name))
-        .findFirst();
-  }
-
-  private static String keyName(CatalogState state, Table table) {
-    return Namespace.storedName(
-        state.access().schemaOf(table.name()), Violations.keyName(state, table));
+    return new RelationNames(state).keyedBy(name);
   }
 
   public static Result drop(SessionState session, Statement.DropIndexes statement) {

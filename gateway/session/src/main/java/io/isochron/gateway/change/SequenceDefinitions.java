@@ -148,8 +148,7 @@ public final class SequenceDefinitions {
       return null;
     }
     Table table =
-        ReadRules.latest(
-            state, session.searchPath(), TableName.of(column.subList(0, column.size() - 1)));
+        ReadRules.toDefine(session, state, TableName.of(column.subList(0, column.size() - 1)));
     session.rights(state).require(Right.OWNER, table);
     return new Sequence.Owner(table.id(), table.column(column.getLast()).id());
   }

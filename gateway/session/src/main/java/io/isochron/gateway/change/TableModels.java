@@ -137,7 +137,7 @@ final class TableModels {
   }
 
   private Table model(LikeClause like) {
-    Table model = ReadRules.latest(state, session.searchPath(), like.model());
+    Table model = ReadRules.toDefine(session, state, like.model());
     if (!session.rights(state).sees(model)) {
       session.rights(state).require(Right.SELECT, model);
     }

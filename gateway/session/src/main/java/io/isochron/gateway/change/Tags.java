@@ -48,7 +48,19 @@ public final class Tags {
       transaction.readAt(delta);
     }
     long at = delta == Command.CreateTag.OWN_DELTA ? state.lastDelta() : delta;
-    List<Integer> tables = names.stream().map(it -> ReadRules.table(state, it, at).id()).toList();
+    boolean isNamed = statement.delta() != null;
+    List<Integer> tables =
+        statement.tables().stream()
+            .map(
+                it ->
+                    delta == Command.CreateTag.OWN_DELTA
+                        ? ReadRules.toDefine(session, state, it)
+                        : ReadRules.table(
+                            state,
+                            session.searchPath().findAt(state, it, at, isNamed, _ -> false),
+                            at))
+            .map(Table::id)
+            .toList();
     Definitions.submit(
         session, new Command.CreateTag(statement.name(), delta, tables, session.user()));
     return new Result.Completed(what);

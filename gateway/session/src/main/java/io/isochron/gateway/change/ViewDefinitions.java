@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Namespace;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.gateway.read.Expansions;
 import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.read.ViewStrings;
 import io.isochron.gateway.session.SessionState;
@@ -94,6 +96,8 @@ public final class ViewDefinitions {
                 }
               }
               if (relation instanceof Tables.Stored table && reference.isLatest()) {
+                ReadRules.requireAsRead(
+                    session, snapshot.state(), reference.name(), Securable.table(table.id()));
                 tables.put(table.name(), table.id());
               } else if (relation instanceof Tables.Stored table) {
                 pastTables.add(table.id());

@@ -49,7 +49,7 @@ public final class ConsumerCommands {
       case ConsumerStatement.Create create ->
           new ConsumerChange.Create(
               create.tables().stream()
-                  .map(name -> ReadRules.latest(state, session.searchPath(), name))
+                  .map(name -> ReadRules.toDefine(session, state, name))
                   .map(table -> LogicalTable.of(state, table).id())
                   .toList(),
               create.after(),

@@ -3,6 +3,7 @@ package io.isochron.gateway.read;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Namespace;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -69,6 +70,23 @@ public final class ReadRules {
                 it -> !LogicalTable.of(state, it).id().equals(LogicalTable.of(state, table).id()))
             .isPresent()) {
       throw wasAnother(name, delta);
+    }
+  }
+
+  /** The same for a table, a view or a sequence. */
+  public static void requireAsRead(
+      SessionState session, CatalogState state, TableName name, Securable thing) {
+    Long delta = session.transaction().snapshot();
+    if (thing.kind() == Securable.Kind.TABLE) {
+      everNamed(state, state.nameOf(thing))
+          .reduce((_, later) -> later)
+          .ifPresent(table -> requireAsRead(session, state, name, table));
+    } else if (delta != null) {
+      CatalogView own = session.definitions().known();
+      String asRead = session.searchPath().findAt(state, name, delta, false, own::alters);
+      if (!own.alters(asRead) && state.table(asRead, delta).isPresent()) {
+        throw wasAnother(name, delta);
+      }
     }
   }
 

@@ -154,7 +154,7 @@ public record SearchPath(
    *     are.
    * @param isOwn the stored names that the reader's own transaction has defined
    */
-  String findAt(
+  public String findAt(
       CatalogState state, TableName name, long delta, boolean isNamed, Predicate<String> isOwn) {
     return find(
         state,

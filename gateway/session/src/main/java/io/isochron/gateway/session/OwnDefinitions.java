@@ -19,6 +19,7 @@ import io.isochron.gateway.settings.Setting;
 import io.isochron.pgwire.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -276,10 +277,15 @@ public final class OwnDefinitions {
     Runnable define = () -> pastBusyTables(() -> write.branch().define(parts, absent));
     if (hasSubmitted) {
       var _ = queues().pastNameLocks(session.patience(), Futures.asSupplier(define));
+      Optional<String> shared = overtakenKeyName(write);
+      if (shared.isPresent()) {
+        throw SqlState.DUPLICATE_TABLE.error(
+            "relation \"%s\" already exists".formatted(shared.get()));
+      }
     } else {
       Runnable takeBack = write.branch().savepoint();
       define.run();
-      if (locksOvertakenTable(write)) {
+      if (locksOvertakenTable(write) || overtakenKeyName(write).isPresent()) {
         takeBack.run();
         throw new NamedTables.Outdated();
       }
@@ -326,6 +332,26 @@ public final class OwnDefinitions {
         .flatMap(lock -> now.tableIds().getOrDefault(lock.name(), List.of()).stream())
         .flatMap(id -> Stream.ofNullable(now.tables().get(id)))
         .anyMatch(it -> hasLostName(then.tables().getOrDefault(it.id(), it), it));
+  }
+
+  /**
+   * A name that the write holds, and that another relation has taken since the running statement
+   * found it free. The catalog does not compare the names of primary keys with others.
+   */
+  private Optional<String> overtakenKeyName(Write write) {
+    CatalogState then = resolvedOn;
+    if (!running || then == null || !named.isOutdated(then)) {
+      return Optional.empty();
+    }
+    CatalogView now = known();
+    RelationNames own = new RelationNames(now.state());
+    RelationNames found = new RelationNames(then);
+    RelationNames committed = new RelationNames(now.committed());
+    return Write.requireOpen(now.committed(), write.id()).definitions().locks().stream()
+        .filter(lock -> lock.kind() == NameLock.Kind.RELATION)
+        .map(NameLock::name)
+        .filter(name -> own.isShared(name) && committed.count(name) > found.count(name))
+        .findFirst();
   }
 
   private static boolean hasLostName(Table found, Table now) {
