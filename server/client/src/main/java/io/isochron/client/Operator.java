@@ -147,7 +147,7 @@ public final class Operator implements AutoCloseable {
             .map(NodeConfig::name)
             .filter(name -> !plan.voters().containsKey(name))
             .toList();
-    new Roster(this).strike(lost);
+    new Roster(this).strike(lost, () -> plan.voters().keySet());
     return lost;
   }
 

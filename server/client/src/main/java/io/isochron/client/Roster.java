@@ -14,9 +14,13 @@ import io.isochron.core.run.Done;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,7 +183,7 @@ public record Roster(Operator operator) {
       } else if (role != null) {
         retire(name, operator.scheduler().deadline(patience));
       }
-      strike(List.of(name));
+      strike(List.of(name), this::voters);
     }
   }
 
@@ -241,12 +245,29 @@ public record Roster(Operator operator) {
         file().read().names().stream()
             .filter(name -> members.former().contains(name) && !members.byName().containsKey(name))
             .toList();
-    strike(departed);
+    strike(departed, this::voters);
     return departed;
   }
 
-  void strike(List<String> names) {
+  /** Those that vote, by the word of any member that answers. */
+  private Set<String> voters() {
+    return operator.admin().survey().values().stream()
+        .flatMap(it -> Stream.ofNullable(it.log()))
+        .flatMap(log -> log.voters().all().keySet().stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** When a member goes, the file ceases to call those spares that have taken a vote. */
+  void strike(List<String> names, Supplier<Set<String>> voters) {
     try (var _ = file().lock()) {
+      List<NodeConfig> members = file().read().withRole(Node.CATALOG);
+      if (members.stream().anyMatch(NodeConfig::spare)
+          && members.stream().anyMatch(it -> names.contains(it.name()))) {
+        Set<String> voting = voters.get();
+        members.stream()
+            .filter(it -> it.spare() && voting.contains(it.name()))
+            .forEach(it -> save(file().read().with(it.asVoter())));
+      }
       names.forEach(name -> file().read().find(name).ifPresent(this::erase));
     }
   }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -105,6 +106,19 @@ class RosterTest {
     refusing = false;
     roster.remove("gateway-1", PATIENCE);
     assertThat(roster.isBeingAdded("gateway-1")).isFalse();
+  }
+
+  @Test
+  void aSpareThatVotesOutlastsEveryFirstMemberInTheFile() {
+    for (int i = 0; i < 2; i++) {
+      members.file.write(members.config().with(members.config().next("spare", null, _ -> false)));
+    }
+
+    roster.strike(List.of("catalog-1"), () -> Set.of("catalog-3"));
+
+    assertThat(members.config().withRole("catalog"))
+        .map(it -> it.name() + " " + it.spare())
+        .containsExactly("catalog-2 true", "catalog-3 false");
   }
 
   private static void interrupt(NodeConfig node) {

@@ -3,6 +3,7 @@ package io.isochron.config;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.LocalDisk;
+import io.isochron.core.error.Chores;
 import io.isochron.engine.server.ServerEngine;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,18 +45,21 @@ public record FormerNamespaces(ConfigFile file) {
 
   /** Drops the rows and views in each of them, unless another copy of the cluster may use it. */
   public void clear() {
-    for (String name : areNoted() ? disk(root()).list() : List.<String>of()) {
-      Path kept = root().resolve(name);
-      if (Files.exists(kept.resolve(SERVER))) {
-        String[] node = TextFiles.read(kept.resolve(SERVER)).split("\n", 3);
-        ServerEngine.clearNamespace(
-            namespace -> Servers.client(node[1], node[2], namespace),
-            disk(kept),
-            node[0],
-            disk(file.secrets().folder()).identity());
-        TextFiles.delete(kept.resolve(SERVER));
-      }
-    }
+    List<String> names = areNoted() ? disk(root()).list() : List.of();
+    Chores.tryEach(
+        names.stream().<Runnable>map(name -> () -> clear(root().resolve(name))).toList());
     TextFiles.deleteTree(root());
+  }
+
+  private void clear(Path kept) {
+    if (Files.exists(kept.resolve(SERVER))) {
+      String[] node = TextFiles.read(kept.resolve(SERVER)).split("\n", 3);
+      ServerEngine.clearNamespace(
+          namespace -> Servers.client(node[1], node[2], namespace),
+          disk(kept),
+          node[0],
+          disk(file.secrets().folder()).identity());
+      TextFiles.delete(kept.resolve(SERVER));
+    }
   }
 }

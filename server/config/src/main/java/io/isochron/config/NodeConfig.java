@@ -135,6 +135,21 @@ public record NodeConfig(
         spare);
   }
 
+  public NodeConfig asVoter() {
+    return new NodeConfig(
+        name,
+        role,
+        machine,
+        zone,
+        rpc,
+        sql,
+        http,
+        applyRowsPerSecond,
+        memoryMb,
+        sparedCores,
+        false);
+  }
+
   public NodeConfig withSparedCores(int count) {
     return new NodeConfig(
         name, role, machine, zone, rpc, sql, http, applyRowsPerSecond, memoryMb, count, spare);

@@ -24,6 +24,7 @@ import io.isochron.config.FolderLock;
 import io.isochron.config.FormerNamespaces;
 import io.isochron.config.TextFiles;
 import io.isochron.core.bytes.Format;
+import io.isochron.core.error.Chores;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
@@ -315,9 +316,11 @@ final class StandbyCommand implements Runnable {
   /** Deletes what the start from a snapshot has left, whichever run made that start. */
   private static void deleteLeftovers(ConfigFile own) {
     new Formation(own).end();
-    new Snapshots(own).delete();
-    new FormerColdFiles(own).deleteExcept(reportOf(own).head().cluster());
-    new FormerNamespaces(own).clear();
+    Chores.tryEach(
+        List.of(
+            new Snapshots(own)::delete,
+            () -> new FormerColdFiles(own).deleteExcept(reportOf(own).head().cluster()),
+            new FormerNamespaces(own)::clear));
   }
 
   private static void clear(LocalCluster local, ConfigFile primary) {
