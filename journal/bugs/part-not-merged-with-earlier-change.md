@@ -11,3 +11,4 @@
 **Test.** `WritePartsTest.partsAreMergedWithAnyEarlierChangesOfSomeColumns` compares random changes with the same in one connection.
 
 **Cost.** Each such stream has its own chunks once a write outgrows 512 KiB. So only a write's first 1,000 are listed; beyond them the commit still refuses.
+`WritePartsTest.partsAreMergedWithMoreThanAThousandEarlierChangesOfSomeColumns` shows that, and is expected to fail. A higher limit would cost every long transaction that alternates its columns, shared or not.

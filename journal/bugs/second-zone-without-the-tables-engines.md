@@ -10,3 +10,6 @@ The catalog's rules never borrow, so old logs replay as they did, and `CREATE TA
 **Test.** `ZoneLossTest.stagesAreReleasedThoughANewZoneLacksTheTablesEngines` and the four after it.
 
 **Cost.** One more copy of such a shard. For an absent node it is made only once stages pile up, so a restart costs none.
+
+**Still open** if that zone has only real servers (`ZoneLossTest.soTheyAreIfItHasOnlyARealServer`). Nothing there can keep the table for good: a borrowed copy would show it to the server's own users, the stages would fill the node's disk,
+and releasing them would leave acknowledged writes in one zone.

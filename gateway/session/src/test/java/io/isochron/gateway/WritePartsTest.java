@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write in numbered parts outlives the connections and the gateways that work on it. */
 class WritePartsTest extends GatewayTest {
@@ -119,6 +120,19 @@ class WritePartsTest extends GatewayTest {
           .as("seed %d: %s", seed, changes)
           .isEqualTo(expected);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "only the first 1,000 are listed", withExceptions = SQLException.class)
+  void partsAreMergedWithMoreThanAThousandEarlierChangesOfSomeColumns() throws SQLException {
+    one.run("BEGIN");
+    one.run(
+        "UPSERT INTO # (id, n) VALUES (1, 0); UPSERT INTO # (id, name) VALUES (1, 'own');"
+            .repeat(500));
+    one.run("UPSERT INTO # (id, n) VALUES (2, 5)");
+    part(one.run("SELECT write_id()"), 0).run("UPSERT INTO # (id, name) VALUES (2, 'part')");
+    one.run("COMMIT");
+    assertThat(one.rows()).isEqualTo("1,own,0;2,part,5");
   }
 
   private record Copied(String columns, String rows) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Losing zones. In the scenes, zone b has the analytic nodes, and zone a a shard's first three
@@ -71,17 +72,27 @@ class ZoneLossTest {
 
   @Test
   void stagesAreReleasedThoughANewZoneLacksTheTablesEngines() {
+    assertThat(stagesKeptOnceASecondZoneHas("analytic")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "a real server lends no copy", withExceptions = AssertionError.class)
+  void soTheyAreIfItHasOnlyARealServer() {
+    assertThat(stagesKeptOnceASecondZoneHas(SimNode.SERVER)).isEmpty();
+  }
+
+  private static List<Long> stagesKeptOnceASecondZoneHas(String engine) {
     List<Long> staged = new ArrayList<>();
     Scene.play(
         List.of("row", "column"),
-        node -> node.equals("analytic-3") ? "b" : "a",
+        node -> node.equals(engine + "-3") ? "b" : "a",
         scene -> {
-          scene.add("analytic", 3);
+          scene.add(engine, 3);
           scene.upsert(Scene.keys(400), 1000);
           scene.clock.sleep(Duration.ofMinutes(1));
           staged.addAll(scene.catalog.state().stages().keySet());
         });
-    assertThat(staged).isEmpty();
+    return staged;
   }
 
   @Test
