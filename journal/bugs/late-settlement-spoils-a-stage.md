@@ -1,6 +1,6 @@
 # A former gateway's late settlement could spoil a committed stage
 
-**Found by** a model tester of storage, by reading, and its races by a model reviewer of the first fix. All were shown on one node, but not on real processes.
+**Found by** a model tester of storage, by reading, and its races by a model reviewer of the first fix. A model tester of clients' records then showed one on real processes: an acknowledged delta was never applied, and its shard could not be read.
 
 **Cause.** A gateway that paused in `COMMIT` can send its settled rows, or ask for a seal, after the write was resumed and committed elsewhere. A stage with a chunk too many is never applied.
 
@@ -16,5 +16,6 @@
 
 **Test.** `StageServerTest.aFormerGatewaysLateSettlementDoesNotSpoilASettledStage` and `FormerGatewayTest`.
 
-**Cost.** A node that has the former gateway's settled rows in place of the new one's does not seal that shard. If too few others can, the resumed `COMMIT` gets 55000 and saves nothing.
-Clearing such a stage for a seal would leave the wrong chunk in its files, for a restart to find.
+From version 4 a resumed write also [discards the earlier settlements](resumed-commit-fails-after-settlement.md).
+
+**Cost.** Before that version, a node that has the former gateway's settled rows does not seal the shard for another. Clearing such a stage would leave the wrong chunk in its files, for a restart to find.

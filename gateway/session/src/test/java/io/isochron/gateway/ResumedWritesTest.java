@@ -1,11 +1,16 @@
 package io.isochron.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.isochron.catalog.Command;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resumed write keeps what its transaction read, and is its new connection's alone. */
 class ResumedWritesTest extends GatewayTest {
@@ -35,6 +40,68 @@ class ResumedWritesTest extends GatewayTest {
     part(write, 0).run("UPSERT INTO # VALUES (1, 'a', 11)");
     two.run("BEGIN; SELECT resume_write(" + write + "); COMMIT");
     assertThat(two.rows()).isEqualTo("1,a,11;2,b,0");
+  }
+
+  /** Has {@link #two} act once the next commit of {@link #one} has been settled and sealed. */
+  private void overtakeNextCommitBy(String statements) {
+    LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
+    catalog.intercept(
+        command -> {
+          if (command instanceof Command.Commit) {
+            catalog.behave();
+            assertThatNoException().isThrownBy(() -> two.run(statements));
+          }
+          return command;
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          name, n | 'part', 5 | SELECT 1                                       | 1,part,5
+          n       | 5         | SELECT 1                                       | 1,whole,5
+          name    | 'part'    | SELECT 1                                       | 1,part,1
+          name    | 'part'    | UPSERT INTO # (id, n) VALUES (1, 6)            | 1,part,6
+          n       | 5         | UPSERT INTO # (id, name) VALUES (1, 'resumed') | 1,resumed,5
+          n       | 5         | UPSERT INTO # VALUES (1, 'resumed', 6)         | 1,resumed,6
+          name, n | 'part', 5 | UPSERT INTO # VALUES (1, 'resumed', 6)         | 1,resumed,6
+          """)
+  void aWriteIsResumedInTheMiddleOfItsCommit(String columns, String values, String more, String row)
+      throws SQLException {
+    one.run("ALTER TABLE # ALTER n DROP DEFAULT");
+    two.run("SET max_wait = '10s'");
+    String write = one.run("BEGIN; SELECT write_id()");
+    one.run("UPSERT INTO # VALUES (1, 'whole', 1)");
+    one.run("UPSERT INTO # (id, %s) VALUES (1, %s)".formatted(columns, values));
+    overtakeNextCommitBy("BEGIN; SELECT resume_write(%s); %s; COMMIT".formatted(write, more));
+
+    one.refuses(SqlState.NOT_PERMITTED, "COMMIT");
+    two.run("SELECT await_applied(last_commit_delta())");
+    assertThat(two.rows()).isEqualTo(row + ";2,b,20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COMMIT",
+        "UPSERT INTO # VALUES (9, 'late', 9)",
+        "SAVEPOINT late",
+        "ROLLBACK TO early",
+        "SET LOCAL label = '#late'; COMMIT"
+      })
+  void theFormerConnectionIsToldToRunItAgainOnlyIfItWasRolledBack(String late) throws SQLException {
+    for (String end : List.of("COMMIT", "ROLLBACK")) {
+      String write = one.run("BEGIN; UPSERT INTO # VALUES (3, 'c', 3); SELECT write_id()");
+      one.run("SAVEPOINT early");
+      two.run("BEGIN; SELECT resume_write(%s); %s".formatted(write, end));
+      two.run("UPDATE # SET n = n + 1");
+
+      one.refuses(end.equals("COMMIT") ? SqlState.NOT_PERMITTED : SqlState.ROLLED_BACK, late);
+      one.run("ROLLBACK");
+    }
   }
 
   @Test

@@ -60,6 +60,7 @@ final class Settlement {
   Settlement(
       Writes writes,
       long write,
+      long stream,
       Map<Long, Patch> patches,
       Function<Table, WholeRows> rules,
       Duration maxWait) {
@@ -70,7 +71,7 @@ final class Settlement {
     this.writes = writes;
     peers = writes.peers();
     hedging = writes.hedging();
-    stager = writes.stager(write, PatchCalls.LAST_STREAM, 0, false, maxWait);
+    stager = writes.stager(write, stream, 0, false, maxWait);
   }
 
   /** Returns what it has staged on top of the write's changes. */

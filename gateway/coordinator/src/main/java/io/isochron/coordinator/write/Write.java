@@ -120,6 +120,8 @@ public final class Write {
   private final boolean openedToDefine;
   private final InlineRows inline;
   private final Brevity brevity;
+  private final Resumption resumption;
+  private boolean committed;
 
   Write(Writes writes, long id, Command.Open open, Duration maxWait) {
     Command.Claim claim = open.claim();
@@ -137,6 +139,7 @@ public final class Write {
     branch = new WriteBranch(writes, id, own, maxWait);
     inline = new InlineRows(writes.couriers());
     brevity = new Brevity(writes.leases(), writes.peers().scheduler(), id, open.brief());
+    resumption = new Resumption(writes, id, maxWait);
   }
 
   public long id() {
@@ -272,6 +275,12 @@ public final class Write {
     basis = found;
     readDelta = found == null ? null : found.readDelta();
     unchecked.addAll(tables);
+    resumption.discardEarlierSettlements();
+  }
+
+  /** What to tell its client of a failure, since another connection may have resumed it. Blocks. */
+  public IsochronException explain(IsochronException error) {
+    return shared && !committed ? resumption.explain(error) : error;
   }
 
   /** Begins a statement that changes a table which this write holds. */
@@ -545,7 +554,9 @@ public final class Write {
     Map<Long, Patch> patches = shared ? open.patches() : own.patches();
     if (!patches.isEmpty()) {
       settled = shared ? open.staged() : staging().drain();
-      corrections = new Settlement(writes, id, patches, rules, maxWait).run(settled);
+      corrections =
+          new Settlement(writes, id, resumption.settlingStream(), patches, rules, maxWait)
+              .run(settled);
     }
   }
 
@@ -558,6 +569,7 @@ public final class Write {
       while (true) {
         try {
           long delta = commit(writes.stateOf(id), fingerprint);
+          committed = true;
           end();
           return delta;
         } catch (IsochronException e) {

@@ -390,7 +390,10 @@ public final class SessionState {
     failing.fail(error);
     repeats.noteTold(error);
     boolean mayBeRepeat = repeats.mayHide(error);
-    if (!mayBeRepeat && !failing.holdsWrite() && !advisoryLocks.endWithTransaction()) {
+    if (!mayBeRepeat
+        && !failing.holdsWrite()
+        && !failing.hasShared()
+        && !advisoryLocks.endWithTransaction()) {
       return completedFuture(error);
     }
     return cluster
@@ -426,6 +429,7 @@ public final class SessionState {
                   }));
     }
     if (ending.holdsWrite()
+        || ending.hasShared()
         || definitions.hasActions()
         || advisoryLocks.endWithTransaction()
         || heldCursors.declared() != committedCursors) {
@@ -499,7 +503,7 @@ public final class SessionState {
       definitions.rolledBack();
       settings.rollBack();
       heldCursors.closeSince(committedCursors);
-      throw e;
+      throw ending.explain(e);
     } finally {
       ended();
     }

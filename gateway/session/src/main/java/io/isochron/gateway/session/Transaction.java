@@ -94,6 +94,7 @@ public final class Transaction {
   private @Nullable IsochronException unexpected;
 
   private @Nullable Write write;
+  private @Nullable Write lastShared;
 
   /** Its write while its only statement runs without a lock. */
   private @Nullable AutocommitWrite unlocked;
@@ -186,6 +187,24 @@ public final class Transaction {
    * it. Returns what to tell the client.
    */
   IsochronException undoAfter(IsochronException error) {
+    return explain(undo(error));
+  }
+
+  /** Whether it has, or has had, a write that another connection could resume. */
+  boolean hasShared() {
+    return lastShared != null;
+  }
+
+  /** As {@link Write#explain}. */
+  IsochronException explain(IsochronException error) {
+    IsochronException told = lastShared == null ? error : lastShared.explain(error);
+    if (told.state() != error.state()) {
+      unexpected = null; // Its COMMIT is not to say that nothing was saved.
+    }
+    return told;
+  }
+
+  private IsochronException undo(IsochronException error) {
     if (latestSavepoint() == 0 || joined.exists()) {
       return releaseAfter(error, scopes.current());
     }
@@ -688,6 +707,7 @@ public final class Transaction {
     }
     overlay().share();
     Write shared = claim(List.of(), true, settings);
+    lastShared = shared;
     if (shared.basis() == null) {
       shared.setBasis(
           new WriteBasis(
@@ -712,6 +732,7 @@ public final class Transaction {
           "resume_write() must begin its transaction, on a connection that has joined no write");
     }
     write = cluster.writes().takeOver(id, user, loginToTell(), settings.maxWait());
+    lastShared = write;
     snapshot = write.basis() == null ? null : write.basis().readDelta();
     overlay().share();
     return id;

@@ -37,7 +37,7 @@ public final class SettleServer {
     ShardStage shard = stage.shard(request.shard());
     shard.dropDiscarded(request.staged());
     List<ShardStage.Entry> entries =
-        shard.entries().stream().filter(it -> it.place.stream() != PatchCalls.LAST_STREAM).toList();
+        shard.entries().stream().filter(it -> !PatchCalls.settles(it.place.stream())).toList();
     if (!entries.stream()
         .map(it -> it.manifest)
         .reduce(Manifest.EMPTY, Manifest::plus)

@@ -75,7 +75,7 @@ public final class ShardStage {
   private boolean pinned;
   private boolean sealed;
 
-  /** Whether it was sealed with the rows that settle its write. */
+  /** Whether it was sealed with rows that settle its write, and still has them. */
   private boolean settled;
 
   private boolean applied;
@@ -118,9 +118,12 @@ public final class ShardStage {
   synchronized boolean sealIfWhole(Manifest manifest) {
     boolean isWhole = matches(manifest) && arriving.keySet().stream().allMatch(this::ignores);
     sealed |= isWhole;
-    settled |=
-        isWhole && !entries.isEmpty() && entries.lastKey().stream() == PatchCalls.LAST_STREAM;
+    settled |= isWhole && hasSettlingRows();
     return isWhole;
+  }
+
+  private boolean hasSettlingRows() {
+    return !entries.isEmpty() && PatchCalls.settles(entries.lastKey().stream());
   }
 
   /** It has been read back after its write's commit, which may rest on an earlier run's seal. */
@@ -135,7 +138,7 @@ public final class ShardStage {
 
   /** Whether a gateway may add a chunk. The rows that settle a write follow its first seal. */
   synchronized boolean takes(StagedChunk.Place place, boolean hasCommitted) {
-    return !sealed || place.stream() == PatchCalls.LAST_STREAM && !isFinal(hasCommitted);
+    return !sealed || PatchCalls.settles(place.stream()) && !isFinal(hasCommitted);
   }
 
   /**
@@ -212,7 +215,7 @@ public final class ShardStage {
       return true;
     }
     Map<StagedChunk.Place, Entry> settling =
-        entries.tailMap(new StagedChunk.Place(PatchCalls.LAST_STREAM, 0));
+        entries.tailMap(new StagedChunk.Place(PatchCalls.FIRST_SETTLING_STREAM, 0));
     Manifest surplus =
         settling.values().stream().map(it -> it.manifest).reduce(Manifest.EMPTY, Manifest::plus);
     if (!manifest.plus(surplus).hasSumOf(sum)) {
@@ -241,6 +244,7 @@ public final class ShardStage {
       if (discards.discards(entry.place.stream())) {
         entries.remove(entry.place);
         uncache(entry);
+        settled &= !PatchCalls.settles(entry.place.stream());
       }
     }
     recount();

@@ -4,6 +4,8 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Staged;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -96,10 +98,21 @@ public final class StageServer {
     Stage stage = stages.obtain(request.write());
     stage.admit(
         request.chunks(),
-        (shard, place) -> shard.takes(place, stages.hasCommitted(request.write())),
+        (shard, place) ->
+            shard.takes(place, stages.hasCommitted(request.write()))
+                || isOpenStatement(request.write(), place.stream()),
         () -> store(stage, request.chunks()));
     stage.noteArrival();
     return Done.DONE;
+  }
+
+  /**
+   * A write that is resumed after its seal can go on with such streams. No commit passes them over:
+   * it counts their chunks, discards them, or fails. A part would come before rows that are final.
+   */
+  private boolean isOpenStatement(long write, long stream) {
+    OpenWrite open = catalog.state().writes().get(write);
+    return open != null && open.streams().containsKey(stream) && !PartStreams.isPart(stream);
   }
 
   private void store(Stage stage, List<StagedChunk> chunks) {
