@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VolatileCallsTest extends GatewayTest {
   @ParameterizedTest
@@ -61,23 +60,29 @@ class VolatileCallsTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it is drawn before the sort", withExceptions = AssertionError.class)
   void aWindowFunctionsArgumentIsDrawnInTheWindowsOrder() throws SQLException {
     one.run("CREATE SEQUENCE #_lag");
     assertThat(
             one.run(
                 "SELECT lag(nextval('#_lag')) OVER (ORDER BY n) FROM (VALUES (3), (1), (2)) v (n) ORDER BY n"))
         .isEqualTo("null;1;2");
+    assertThat(
+            one.run(
+                """
+                SELECT count(*) FROM (
+                  SELECT n, max(nextval('#_lag')) OVER (PARTITION BY n / 10000 ORDER BY n) AS drawn
+                  FROM generate_series(29999, 0, -1) n) q
+                WHERE drawn = n + 4"""))
+        .isEqualTo("30000");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the subquery runs before the CASE",
-      withExceptions = AssertionError.class)
   void aSubqueryInABranchThatNoRowTakesDrawsNothing() throws SQLException {
     one.run("CREATE SEQUENCE #_idle");
     one.run("CREATE TABLE #_few (n INT PRIMARY KEY); INSERT INTO #_few VALUES (1), (2)");
     one.run("SELECT CASE WHEN n > 5 THEN (SELECT nextval('#_idle')) END FROM #_few");
     assertThat(one.run("SELECT nextval('#_idle')")).isEqualTo("1");
+    assertThat(one.run("SELECT CASE WHEN n > 0 THEN (SELECT nextval('#_idle')) END FROM #_few"))
+        .isEqualTo("2;2");
   }
 }

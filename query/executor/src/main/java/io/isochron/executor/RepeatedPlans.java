@@ -1,11 +1,8 @@
 package io.isochron.executor;
 
-import io.isochron.executor.aggregate.Groups;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Plan;
-import io.isochron.executor.plan.SortKey;
-import io.isochron.executor.window.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -57,26 +54,12 @@ final class RepeatedPlans {
     int firstBelow = candidates.size();
     boolean isStable =
         switch (plan) {
-          case Plan.TableScan it -> visit(it.table().arguments());
-          case Plan.Values it -> it.rows().stream().allMatch(row -> visit(row));
-          case Plan.Series it -> visit(List.of(it.start(), it.stop(), it.step()));
-          case Plan.Filter it -> visit(List.of(it.condition()), it.input());
-          case Plan.Project it -> visit(it.columns(), it.input());
-          case Plan.Repeat it -> visit(List.of(it.times()), it.input());
-          case Plan.Aggregate it -> visit(Groups.inputs(it.keys(), it.calls()), it.input());
-          case Plan.Window it -> visit(new Windows(it).inputs(), it.input());
-          case Plan.Sort it -> visit(it.keys().stream().map(SortKey::value).toList(), it.input());
-          case Plan.Limit(Plan input, Expr offset, Expr count) ->
-              visit(
-                  List.of(
-                      offset == null ? Expr.Literal.TRUE : offset,
-                      count == null ? Expr.Literal.TRUE : count),
-                  input);
-          case Plan.Reorderable it -> visit(it.input());
-          case Plan.Join it -> visit(List.of(it.condition()), it.left(), it.right());
-          case Plan.SetOperation it -> visit(List.of(), it.left(), it.right());
           case Plan.SystemView _, Plan.WorkTable _, Plan.Recursive _, Plan.Lateral _, Plan.Once _ ->
               false;
+          default -> {
+            PlanParts parts = PlanParts.of(plan);
+            yield visit(parts.exprs(), parts.inputs());
+          }
         };
     if (isStable
         && (plan instanceof Plan.Aggregate
@@ -88,7 +71,7 @@ final class RepeatedPlans {
     return isStable;
   }
 
-  private boolean visit(List<Expr> exprs, Plan... inputs) {
+  private boolean visit(List<Expr> exprs, List<Plan> inputs) {
     boolean isStable = true;
     for (Plan input : inputs) {
       isStable &= visit(input);
@@ -100,7 +83,7 @@ final class RepeatedPlans {
             case Expr.Outer _ -> false;
             case Expr.SessionCall call -> call.arguments().isEmpty();
             case Expr.Subquery it -> visitOnce(it.plan()) && it.arguments().isEmpty();
-            default -> visit(ExprTrees.operands(expr));
+            default -> visit(ExprTrees.operands(expr), List.of());
           };
     }
     return isStable;

@@ -15,8 +15,11 @@ final class RowByRow {
   private RowByRow() {}
 
   static boolean isNeededBy(List<Expr> columns) {
-    return call(columns, Set.of("currval", "lastval"))
-        && call(columns, Set.of("nextval", "setval"));
+    return call(columns, Set.of("currval", "lastval")) && draw(columns);
+  }
+
+  static boolean draw(List<Expr> exprs) {
+    return call(exprs, Set.of("nextval", "setval"));
   }
 
   private static boolean call(List<Expr> columns, Set<String> functions) {

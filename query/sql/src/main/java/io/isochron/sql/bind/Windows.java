@@ -8,10 +8,12 @@ import io.isochron.core.schema.DataType;
 import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.SortKey;
 import io.isochron.executor.plan.Types;
 import io.isochron.executor.plan.WindowCall;
+import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Nodes;
 import io.isochron.sql.syntax.Syntax;
@@ -88,14 +90,26 @@ final class Windows {
     Node node = input;
     for (Map.Entry<Ordering, Map<WindowCall, Expr.Input>> entry : calls.entrySet()) {
       Ordering ordering = entry.getKey();
-      node =
-          new Node.Window(
-              node,
-              ordering.partition().stream().map(key).toList(),
-              ordering.order().stream().map(it -> it.map(key)).toList(),
-              Grouping.definitions(entry.getValue()));
+      List<Expr> partition = ordering.partition().stream().map(key).toList();
+      List<SortKey> order = ordering.order().stream().map(it -> it.map(key)).toList();
+      List<SortKey> all =
+          Stream.concat(partition.stream().map(SortKey::ascending), order.stream()).toList();
+      // A window computes its arguments before it sorts.
+      if (!all.isEmpty() && entry.getValue().keySet().stream().anyMatch(Windows::drawsNumbers)) {
+        node = new Node.Sort(node, all);
+      }
+      node = new Node.Window(node, partition, order, Grouping.definitions(entry.getValue()));
     }
     return node;
+  }
+
+  private static boolean drawsNumbers(WindowCall call) {
+    return Nodes.operands(call)
+        .flatMap(ExprTrees::walk)
+        .anyMatch(
+            it ->
+                it instanceof Expr.SessionCall each
+                    && each.name().equals(VolatileFunction.NEXTVAL.sqlName()));
   }
 
   /** Everything that the windows evaluate over their input. */
