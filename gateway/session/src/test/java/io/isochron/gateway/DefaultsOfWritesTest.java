@@ -2,6 +2,7 @@ package io.isochron.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -156,5 +157,45 @@ class DefaultsOfWritesTest extends GatewayTest {
     one.run("INSERT INTO #_t (ref, id) VALUES (currval('#_t_id_seq'), DEFAULT) RETURNING id");
     one.run("INSERT INTO #_t OVERRIDING USER VALUE VALUES (9, currval('#_t_id_seq'))");
     assertThat(one.run("TABLE #_t ORDER BY id")).isEqualTo("1,1;2,2;3,3");
+  }
+
+  @Test
+  void aDefaultKeepsTheSequenceWhoseNumberItReads() throws SQLException {
+    one.run("CREATE SEQUENCE #_s START 7");
+    one.run(
+        "CREATE TABLE #_t (id SERIAL PRIMARY KEY, own INT DEFAULT currval('#_t_id_seq'), other INT DEFAULT currval('#_s'::regclass))");
+    one.run("ALTER SEQUENCE #_t_id_seq RENAME TO #_ids; ALTER SEQUENCE #_s RENAME TO #_old");
+    one.run("CREATE SEQUENCE #_s START 500; SELECT nextval('#_s'), nextval('#_old')");
+    one.run("INSERT INTO #_t DEFAULT VALUES");
+    assertThat(one.run("TABLE #_t")).isEqualTo("1,1,7");
+    assertThat(
+            one.run(
+                "SELECT column_default FROM information_schema.columns WHERE table_name = '#_t' AND column_name = 'own'"))
+        .isEqualTo("currval('" + table + "_ids'::regclass)");
+    one.refuses(SqlState.DEPENDED_ON, "DROP SEQUENCE #_old");
+    one.run("DROP TABLE #_t; DROP SEQUENCE #_old");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the sequences of its calls are kept by id",
+      withExceptions = SQLException.class)
+  void anyOtherStringInADefaultKeepsItsRelation() throws SQLException {
+    insertAfterRename("TEXT DEFAULT '#_s'::regclass");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the catalog follows no sequence of a check",
+      withExceptions = SQLException.class)
+  void soDoesOneInACheck() throws SQLException {
+    insertAfterRename("INT CHECK (v <= currval('#_s'))");
+  }
+
+  private void insertAfterRename(String column) throws SQLException {
+    one.run("CREATE SEQUENCE #_s; CREATE TABLE #_t (id INT, v " + column + ")");
+    one.run("SELECT nextval('#_s'); ALTER SEQUENCE #_s RENAME TO #_old");
+    one.run("INSERT INTO #_t (id) VALUES (1)");
+    assertThat(one.run("SELECT id FROM #_t")).isEqualTo("1");
   }
 }

@@ -204,11 +204,28 @@ class DefinitionEdgesTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a change that changes nothing is let through",
-      withExceptions = AssertionError.class)
+  void suchAReaderIsToldToRetry() throws SQLException {
+    one.run("CREATE VIEW #_v AS SELECT id FROM #");
+    two.run("BEGIN; TABLE #_v");
+    one.run("CREATE TABLE #_n AS TABLE #; CREATE OR REPLACE VIEW #_v AS SELECT id FROM #_n");
+    two.refuses(SqlState.ROLLED_BACK, "TABLE #_v");
+    assertThat(two.run("ROLLBACK; SELECT count(*) FROM #_v")).isEqualTo("2");
+    two.run(
+        "BEGIN; TABLE #; CREATE TABLE #_m (id INT); CREATE VIEW #_w AS TABLE #_m; TABLE #_w; COMMIT");
+    two.run("SET delta = " + loaded);
+    two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_v");
+  }
+
+  @Test
   void aViewsColumnCannotBeGivenEvenTheTypeThatItHas() throws SQLException {
     one.run("CREATE VIEW #_v AS SELECT n FROM #");
     one.refuses(SqlState.NOT_SUPPORTED, "ALTER TABLE # ALTER n TYPE INTEGER");
+  }
+
+  @Test
+  void aKeyAndATableCannotShareAName() throws SQLException {
+    one.refuses(SqlState.DUPLICATE_TABLE, "CREATE TABLE #_t (a INT CONSTRAINT #_t PRIMARY KEY)");
+    one.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_t");
+    one.run("CREATE TABLE IF NOT EXISTS #_pkey AS SELECT 1");
   }
 }

@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A definition carries along what depends on the thing that it changes, as in PostgreSQL. */
 class MigrationStepsTest extends GatewayTest {
@@ -138,18 +137,31 @@ class MigrationStepsTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "pending checks name a generation, so a rebuild runs them first",
-      withExceptions = SQLException.class)
   void aParentsRebuildLeavesItsChildrensChecksDeferred() throws SQLException {
     one.run("CREATE TABLE #_c (p BIGINT REFERENCES # INITIALLY DEFERRED)");
     one.run("BEGIN; INSERT INTO #_c VALUES (3); ALTER TABLE # ALTER n TYPE TEXT");
     one.refuses(SqlState.FOREIGN_KEY_VIOLATION, "COMMIT");
+    one.run("BEGIN; INSERT INTO #_c VALUES (3); ALTER TABLE # ALTER n TYPE TEXT");
+    one.run(
+        "ALTER TABLE # ALTER n TYPE TEXT USING n || ''; ALTER TABLE #_c RENAME CONSTRAINT #_c_p_fkey TO other");
+    one.refuses(SqlState.FOREIGN_KEY_VIOLATION, "COMMIT");
+    one.run(
+        "BEGIN; INSERT INTO #_c VALUES (3); SAVEPOINT s; ALTER TABLE # ALTER n TYPE TEXT; ROLLBACK TO s");
+    one.refuses(SqlState.FOREIGN_KEY_VIOLATION, "COMMIT");
+    one.run("BEGIN; INSERT INTO #_c VALUES (3); ALTER TABLE # ALTER n TYPE TEXT");
+    one.run("INSERT INTO # (id, name) VALUES (3, 'c'); COMMIT");
+    assertThat(one.run("TABLE #_c")).isEqualTo("3");
   }
 
   @Test
-  @ExpectedToFail(value = "the error comes when it is read", withExceptions = AssertionError.class)
   void aViewCannotDrawOnASequenceThatDoesNotExist() {
     one.refuses(SqlState.UNDEFINED_TABLE, "CREATE VIEW #_v AS SELECT nextval('#_absent')");
+    one.refuses(SqlState.WRONG_OBJECT_TYPE, "CREATE VIEW #_v AS SELECT currval('#'::regclass)");
+  }
+
+  @Test
+  void anOlderDumpMayHaveAViewBeforeItsSequence() throws SQLException {
+    one.run("SET check_function_bodies = false; CREATE VIEW #_v AS SELECT nextval('#_s')");
+    assertThat(one.run("CREATE SEQUENCE #_s; TABLE #_v")).isEqualTo("1");
   }
 }

@@ -117,10 +117,65 @@ class ViewTextTest extends GatewayTest {
     assertThat(contents("#_w")).isEqualTo(contents("#_v"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#, ((SELECT 0 AS n, 1 AS n))",
+        "((SELECT 0 AS n, 1) UNION SELECT 2, 3 ORDER BY 1 LIMIT 1), #",
+        "((SELECT 0 AS n, 1 AS q_1) CROSS JOIN #)",
+        "#, ((SELECT 0 AS n, 1) ORDER BY 1)",
+        "#, (SELECT 0 AS n, 1 UNION (SELECT 2, 3))",
+        "#, (VALUES (1), (2)), (VALUES (3))",
+        "#, (TABLE #_p) WHERE n > 0",
+        "#, LATERAL (WITH w AS (SELECT 0) SELECT n + 1 AS n, name FROM w)",
+        "# JOIN #_p USING (id), (SELECT 7 AS id) o",
+        "#_p JOIN # USING (id), (SELECT 7 AS id) o",
+        "#_p LEFT JOIN # USING (id), (SELECT 7 AS id)",
+        "# RIGHT JOIN #_p USING (id), (SELECT 7 AS id) o",
+        "# FULL JOIN #_p USING (id) FULL JOIN (SELECT 8.5 AS id) USING (id), (SELECT 7 AS id) o"
+      })
+  void aSpeltStarTellsApartColumnsOfOneName(String from) throws SQLException {
+    one.run("CREATE TABLE #_p AS SELECT 1 AS id, 5 AS m UNION SELECT 9, 6");
+    one.run("CREATE VIEW #_v (a, b, c, d, e) AS SELECT * FROM " + from);
+    one.run("ALTER TABLE # ADD z INT");
+    String text = one.run("SELECT pg_get_viewdef('#_v')");
+    assertThatCode(() -> one.run("CREATE VIEW #_w AS " + text)).as(text).doesNotThrowAnyException();
+    assertThat(contents("#_w")).as(text).isEqualTo(contents("#_v"));
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "such a column has no name that tells it from the other",
-      withExceptions = SQLException.class)
+  void aViewKeepsTheSequenceThatItReads() throws SQLException {
+    one.run("CREATE SEQUENCE #_s START 7; CREATE VIEW #_v AS SELECT #_s.last_value FROM #_s");
+    one.run("ALTER SEQUENCE #_s RENAME TO #_old; CREATE SEQUENCE #_s START 500");
+    assertThat(one.run("TABLE #_v")).isEqualTo("7");
+    assertThat(one.run(one.run("SELECT pg_get_viewdef('#_v')"))).isEqualTo("7");
+    one.refuses(SqlState.DEPENDED_ON, "DROP SEQUENCE #_old");
+    one.run("DROP SEQUENCE #_old CASCADE");
+    one.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_v");
+    one.run(
+        "CREATE TEMP SEQUENCE #_t; CREATE VIEW #_v AS TABLE #_t; ALTER SEQUENCE #_t RENAME TO #_u");
+    assertThat(one.run("SELECT last_value FROM #_v")).isEqualTo("1");
+    one.run("DISCARD TEMP");
+    one.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_v");
+  }
+
+  /** pg_dump then defines the view after the key. */
+  @Test
+  void aViewDependsOnAKeyOnlyIfItsGroupsNeedThat() throws SQLException {
+    one.run("CREATE TABLE #_u (id INT PRIMARY KEY, c INT)");
+    String from = ", count(*) FROM # t JOIN #_u u ON c = t.id GROUP BY t.id";
+    one.run("CREATE VIEW #_a AS SELECT name" + from + "; CREATE VIEW #_b AS SELECT t.id" + from);
+    one.run("CREATE VIEW #_c AS SELECT name FROM #_a, # t (x, y) GROUP BY name");
+    assertThat(
+            one.run(
+                """
+                SELECT relname, conname FROM pg_depend JOIN pg_class r ON r.oid = objid
+                  JOIN pg_constraint k ON k.oid = refobjid
+                WHERE classid = 2618 AND refclassid = 2606"""))
+        .isEqualTo("#_a,#_pkey".replace("#", table));
+  }
+
+  @Test
   void aStarIsSpeltOutOverAnUnnamedSubqueryThatRepeatsAName() throws SQLException {
     one.run("CREATE VIEW #_v (a, b, c, d) AS SELECT * FROM #, (SELECT 0 AS n) WHERE id = 1");
     one.run("ALTER TABLE # ADD z INT");

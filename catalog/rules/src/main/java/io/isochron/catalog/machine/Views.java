@@ -213,13 +213,7 @@ final class Views {
 
   /** Refuses to change the type of a column that a view names. */
   static void requireUnused(Draft draft, Table table, Column column) {
-    for (View view : draft.views.values()) {
-      if (view.uses(table, column)) {
-        throw SqlState.NOT_SUPPORTED.error(
-            "cannot alter type of column \"%s\", which view \"%s\" uses; drop that view and create it again, in the same transaction"
-                .formatted(column.name(), view.name()));
-      }
-    }
+    draft.views.values().forEach(it -> it.requireFreeToRetype(table, column));
   }
 
   private static void dropDependent(Draft draft, String what, View view, boolean cascade) {

@@ -1,10 +1,12 @@
 package io.isochron.catalog.state;
 
 import io.isochron.core.bytes.Since;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *     transaction had created or altered, by id
  * @param homes the schema of each name that its query leaves bare, unless that is {@code public}
  * @param materialized whether engine nodes keep its groups
- * @param sequences the id of each that its query names in a string, by that string
+ * @param sequences the id of each that its query names in a string, by that string, or in FROM, by
+ *     {@link #inFrom}
  * @param types those that its query names
  * @param since the first delta at which its name hides a table further along a search path
  */
@@ -118,6 +121,27 @@ public record View(
             it ->
                 it.getValue() == table.id()
                     && used.getOrDefault(it.getKey(), List.of()).contains(column.id()));
+  }
+
+  /** Refuses a change of type, if its query names the column. */
+  public void requireFreeToRetype(Table table, Column column) {
+    if (uses(table, column)) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "cannot alter type of column \"%s\", which view \"%s\" uses; drop that view and create it again, in the same transaction"
+              .formatted(column.name(), name));
+    }
+  }
+
+  /**
+   * The key in {@link #sequences} of one that had a stored name. No string that is a name is so.
+   */
+  public static String inFrom(String sequence) {
+    return "from " + sequence;
+  }
+
+  /** The id of the sequence that its query reads under a stored name, if it does. */
+  public Optional<Integer> sequenceRead(String written) {
+    return Optional.ofNullable(sequences.get(inFrom(written)));
   }
 
   /** Whether it is a materialized view of a table. */

@@ -22,6 +22,7 @@ import io.isochron.executor.plan.Types;
 import io.isochron.gateway.constraint.Expressions;
 import io.isochron.gateway.constraint.LatestRows;
 import io.isochron.gateway.constraint.Violations;
+import io.isochron.gateway.read.ViewStrings;
 import io.isochron.gateway.read.VolatileCalls;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.VolatileFunction;
@@ -55,6 +56,7 @@ final class ColumnDefaults {
             column,
             session.settings().zone(),
             name -> VolatileCalls.sequenceNamed(session, state, name).id(),
+            name -> ViewStrings.namesSequence(name, state, session.searchPath()),
             session.searchPath().types(state));
     Expr value = StoredExpressions.value(stored, column);
     if (isConstant(value)) {

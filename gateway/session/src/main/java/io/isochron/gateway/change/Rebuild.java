@@ -9,11 +9,8 @@ import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
-import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.Constraint;
-import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
-import io.isochron.core.schema.StoredExpression;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
@@ -24,6 +21,7 @@ import io.isochron.gateway.constraint.Expressions;
 import io.isochron.gateway.constraint.LatestRows;
 import io.isochron.gateway.constraint.Validation;
 import io.isochron.gateway.constraint.Violations;
+import io.isochron.gateway.read.HiddenKeys;
 import io.isochron.gateway.read.ViewContents;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.VolatileFunction;
@@ -38,28 +36,6 @@ import java.util.stream.Stream;
  */
 final class Rebuild {
   private Rebuild() {}
-
-  /** The same columns and rules, with a hidden key in place of any other. */
-  static Schema withHiddenKey(Schema schema, int nthColumn) {
-    Column key =
-        new Column(ColumnIds.of(nthColumn, true), Schema.HIDDEN_KEY, DataType.UUID, true, null);
-    String call = VolatileFunction.SYS_NEW_ROW.sqlName() + "()";
-    List<Constraint> others =
-        schema.constraints().stream().filter(it -> !(it instanceof Constraint.PrimaryKey)).toList();
-    return new Schema(
-            Stream.concat(schema.columns().stream(), Stream.of(key)).toList(),
-            List.of(key.id()),
-            0,
-            schema.defaults(),
-            others,
-            schema.shards())
-        .withDefault(
-            key,
-            null,
-            new ComputedDefault(
-                new StoredExpression(call, "UTC", Map.of(), Map.of()),
-                ComputedDefault.Identity.NONE));
-  }
 
   static void addKey(HeldTable held, Constraint.PrimaryKey key) {
     Schema old = held.schema();
@@ -94,7 +70,7 @@ final class Rebuild {
 
   static void dropKey(HeldTable held, boolean cascade) {
     Table table = held.table();
-    run(held, withHiddenKey(table.schema(), table.idsUsed()), Map.of(), cascade);
+    run(held, HiddenKeys.of(table.schema(), table.idsUsed()), Map.of(), cascade);
     int id = held.table().id();
     List<String> broken =
         held.state().views().values().stream()

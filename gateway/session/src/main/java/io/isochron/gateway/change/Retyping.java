@@ -135,6 +135,7 @@ final class Retyping {
             given,
             type,
             set.using() == null ? "column \"%s\"" : "result of USING clause for column \"%s\"");
+    held.state().views().values().forEach(it -> it.requireFreeToRetype(held.table(), old));
     if (schema.isKey(old)) {
       TypeNames.requireFitForKey(type);
     }

@@ -31,7 +31,7 @@ public final class TablesFromQueries {
     CatalogState state = session.fresh();
     String stored = session.searchPath().place(state, statement.table());
     Result empty = new Result.Completed("CREATE TABLE AS");
-    if (statement.ifNotExists() && state.hasRelation(stored)) {
+    if (statement.ifNotExists() && IndexDefinitions.isTaken(state, stored)) {
       return session
           .definitions()
           .run(

@@ -6,6 +6,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
@@ -15,6 +16,7 @@ import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.read.ViewStrings;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.settings.Setting;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.Planned;
 import io.isochron.sql.Planner;
@@ -108,7 +110,11 @@ public final class ViewDefinitions {
                 types.add(relation.name());
               }
             });
-    Map<String, Integer> sequences = new TreeMap<>();
+    // A dump turns this off. An earlier release's may have a view before its sequence.
+    if (session.settings().get(Setting.CHECK_FUNCTION_BODIES).equals("on")) {
+      ViewStrings.requireSequences(statement.query().source().text(), snapshot.state(), session);
+    }
+    Map<String, Integer> sequences = sequencesRead(query, snapshot.state());
     ViewStrings.note(
         statement.query().source().text(),
         snapshot.state(),
@@ -153,6 +159,24 @@ public final class ViewDefinitions {
             name ->
                 planned.put(name, requireNonNull(snapshot.state().views().get(name)).columns()));
     return new Command.CreateView(view, statement.replace(), planned);
+  }
+
+  /** Those that a query names in FROM, as {@link View#sequences} has them. */
+  private static Map<String, Integer> sequencesRead(Planned.Select query, CatalogState state) {
+    Map<String, Integer> ids = new TreeMap<>();
+    query
+        .resolved()
+        .forEach(
+            (reference, relation) -> {
+              Sequence sequence = state.sequences().byName().get(relation.name());
+              if (sequence != null
+                  && relation instanceof Tables.View
+                  && reference.view() == null
+                  && state.formatVersion() >= 4) {
+                ids.put(View.inFrom(sequence.name()), sequence.id());
+              }
+            });
+    return ids;
   }
 
   /** A view keeps one schema for each bare name, which may have had another at an older delta. */

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Checks unique constraints and foreign keys for the values that a write has touched, once their
@@ -164,27 +164,41 @@ public final class Checks {
 
   private static void run(SessionState session, LatestRows latest, Item item, ValueSet values) {
     try (latest) {
-      switch (asItIs(item, latest.state())) {
-        case Constraint.Unique unique ->
-            requireUnique(session, latest, item.table(), unique, values, true);
-        case Constraint.ForeignKey key -> requireParents(session, latest, item, key, values);
-        case null, default -> {}
+      for (Constraint constraint : asItIs(item, latest.state())) {
+        switch (constraint) {
+          case Constraint.Unique unique ->
+              requireUnique(session, latest, item.table(), unique, values, true);
+          case Constraint.ForeignKey key -> requireParents(session, latest, item, key, values);
+          default -> {}
+        }
       }
     }
   }
 
   /**
-   * An item's constraint under its present name; null if it has been dropped, or checked ahead of
-   * the write's own rebuild.
+   * An item's constraint under its present name; none if it has been dropped, or checked ahead of
+   * the write's own rebuild. If a parent may have been rebuilt, every key that the item's may have
+   * become.
    */
-  private static @Nullable Constraint asItIs(Item item, CatalogState state) {
+  private static List<? extends Constraint> asItIs(Item item, CatalogState state) {
     Table table = state.tables().get(item.table());
-    return table == null || table.droppedAt() != 0
-        ? null
-        : table.schema().constraints().stream()
+    if (table == null || table.droppedAt() != 0) {
+      return List.of();
+    }
+    List<Constraint> same =
+        table.schema().constraints().stream()
             .filter(it -> rule(it).equals(rule(item.constraint())))
-            .findFirst()
-            .orElse(null);
+            .limit(1)
+            .toList();
+    return same.isEmpty()
+            && item.cause() == Cause.WRITTEN
+            && item.constraint() instanceof Constraint.ForeignKey key
+            && Stream.ofNullable(state.tables().get(key.parent()))
+                .noneMatch(it -> it.droppedAt() == 0)
+        ? table.schema().constraints(Constraint.ForeignKey.class).stream()
+            .filter(it -> it.columns().equals(key.columns()) && it.timing() == key.timing())
+            .toList()
+        : same;
   }
 
   private static Constraint rule(Constraint constraint) {

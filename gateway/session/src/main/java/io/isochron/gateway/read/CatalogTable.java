@@ -181,7 +181,7 @@ enum CatalogTable {
           case MEMBERS -> defined.get().members();
           case GRANTS -> defined.get().grants();
           case DEFAULT_GRANTS -> defined.get().defaultGrants();
-          case DEPENDENCIES -> Dependencies.rows(calls.objects());
+          case DEPENDENCIES -> Dependencies.rows(calls.objects(), calls.session());
           case DESCRIPTIONS -> new Descriptions(calls.objects()).rows();
           case SESSIONS -> calls.activity().sessions();
           case LOCKS -> calls.activity().locks();

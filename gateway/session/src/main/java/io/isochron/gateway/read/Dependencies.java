@@ -9,6 +9,7 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.Schema;
+import io.isochron.gateway.session.SessionState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,14 +37,16 @@ final class Dependencies {
   }
 
   private final CatalogObjects objects;
+  private final SessionState session;
   private final List<List<@Nullable Object>> rows = new ArrayList<>();
 
-  private Dependencies(CatalogObjects objects) {
+  private Dependencies(CatalogObjects objects, SessionState session) {
+    this.session = session;
     this.objects = objects;
   }
 
-  static Stream<List<@Nullable Object>> rows(CatalogObjects objects) {
-    Dependencies all = new Dependencies(objects);
+  static Stream<List<@Nullable Object>> rows(CatalogObjects objects, SessionState session) {
+    Dependencies all = new Dependencies(objects, session);
     all.add(all.schema("sys"), new Part(EXTENSION, ISOCHRON, 0), "e");
     objects.all().forEach(all::add);
     objects.constraints().forEach(all::add);
@@ -125,6 +128,12 @@ final class Dependencies {
     view.views().keySet().stream()
         .flatMap(name -> Stream.ofNullable(objects.state().views().get(name)))
         .forEach(read -> add(rule, Part.relation(CatalogObjects.viewOid(read.id())), "n"));
+    for (int table : ViewContents.keysNeeded(view, session, objects.state())) {
+      objects
+          .constraints()
+          .filter(it -> it.table().id() == table && it.rule() instanceof Constraint.PrimaryKey)
+          .forEach(key -> add(rule, new Part(CONSTRAINT, key.oid(), 0), "n"));
+    }
   }
 
   private void add(CatalogObjects.TableConstraint constraint) {

@@ -54,6 +54,10 @@ final class SessionCalls {
   }
 
   /** Made once, so that all of a statement sees the same. */
+  SessionState session() {
+    return session;
+  }
+
   CatalogObjects objects() {
     if (objects == null) {
       objects = new CatalogObjects(snapshot.state(), snapshot.rights(), session.searchPath());

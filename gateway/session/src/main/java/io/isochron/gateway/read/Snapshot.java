@@ -385,6 +385,7 @@ public final class Snapshot implements Tables {
           zone,
           view.materialized());
     }
+    requireOlderThanTransaction(reference);
     Span span = span(reference);
     requireSameTable(reference, span);
     require(reference, Securable.table(span.table.id()));
@@ -412,7 +413,11 @@ public final class Snapshot implements Tables {
     Integer id = holder.tables().get(written);
     return id != null && (reference.isLatest() || holder.materialized())
         ? nameOf(id, namedDelta(reference))
-        : written;
+        : holder
+            .sequenceRead(written)
+            .flatMap(state().sequences()::find)
+            .map(Sequence::name)
+            .orElse(written);
   }
 
   /** The stored name that a name in a view had to its writer. */
@@ -506,6 +511,21 @@ public final class Snapshot implements Tables {
     }
     Long at = reference.isLatest() && readsAltered(name) ? null : pastDelta(reference);
     return at != null && state().table(name, at).isPresent();
+  }
+
+  /** A view has no history, so another may point it at a table that an open reader cannot see. */
+  private void requireOlderThanTransaction(Reference reference) {
+    var holder = holder(reference);
+    if (holder == null || !reference.isLatest() || delta == null || settings.delta() != null) {
+      return;
+    }
+    Integer id = holder.tables().get(writtenName(holder, reference.name()));
+    LogicalTable table = id == null ? null : LogicalTable.ofGeneration(state(), id).orElse(null);
+    if (table != null && table.createdAt() > delta && !readsAltered(table.name())) {
+      throw SqlState.ROLLED_BACK.error(
+          "view \"%s\" reads a table that is newer than this transaction's delta %d; retry the transaction"
+              .formatted(holder.name(), delta));
+    }
   }
 
   /**

@@ -10,7 +10,10 @@ import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.sql.lex.RelationStrings;
 import io.isochron.sql.lex.Renaming;
+import io.isochron.sql.lex.Token;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.util.Map;
@@ -51,6 +54,23 @@ public final class ViewStrings {
                       });
               return Optional.empty();
             });
+  }
+
+  /** Refuses a query that gives a sequence's function a name which means no sequence. */
+  public static void requireSequences(String query, CatalogState state, SessionState session) {
+    for (Token string : RelationStrings.in(query).ofSequences()) {
+      nameIn(string.text())
+          .ifPresent(
+              name -> {
+                Sequence _ = VolatileCalls.sequenceNamed(session, state, name);
+              });
+    }
+  }
+
+  public static boolean namesSequence(String string, CatalogState state, SearchPath path) {
+    return nameIn(string)
+        .map(it -> state.sequences().byName().get(path.find(state, it)))
+        .isPresent();
   }
 
   /** A view's query, with strings that mean on any path what they did to its writer. */

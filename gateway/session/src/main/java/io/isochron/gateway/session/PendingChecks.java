@@ -62,13 +62,15 @@ public final class PendingChecks {
     return unchecked.isEmpty();
   }
 
-  /** Whether any is of a table, or refers to it. */
+  /** Whether any is of a table, or of values that its rows have lost. */
   public boolean concern(int table) {
     return unchecked.keySet().stream()
         .anyMatch(
             it ->
                 it.table == table
-                    || it.constraint instanceof Constraint.ForeignKey key && key.parent() == table);
+                    || it.cause != Cause.WRITTEN
+                        && it.constraint instanceof Constraint.ForeignKey key
+                        && key.parent() == table);
   }
 
   /**

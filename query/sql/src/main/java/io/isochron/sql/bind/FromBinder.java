@@ -271,6 +271,15 @@ final class FromBinder {
     }
     From joined = join(kind, left, right, conditions);
     From front = derived("", new Relation(joined.node(), names, merged));
+    for (int i = 0; i < names.size(); i++) {
+      Field column = front.columns().get(i);
+      NamePlaces.Merged sides =
+          new NamePlaces.Merged(
+              kind, shared(left, column.name(), "left"), shared(right, column.name(), "right"));
+      if (!List.of(sides.left(), sides.right()).contains(column.column())) {
+        queries.binding.places().ifPresent(it -> it.merged.put(column.column(), sides));
+      }
+    }
     List<Field> columns = new ArrayList<>(front.columns());
     joined.columns().stream().filter(it -> !names.contains(it.name())).forEach(columns::add);
     return new From(front.node(), joined.ranges(), columns);
@@ -281,7 +290,7 @@ final class FromBinder {
         && !new Digits(queries.workspace).areDeclared(column, from.node());
   }
 
-  private Expr shared(From from, String name, String side) {
+  private Expr.Input shared(From from, String name, String side) {
     Expr.Input column = Scope.only(from.columns().stream(), name);
     if (column == null) {
       throw SqlState.UNDEFINED_COLUMN.error(

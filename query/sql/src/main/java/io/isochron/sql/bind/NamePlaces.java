@@ -1,16 +1,20 @@
 package io.isochron.sql.bind;
 
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Plan;
 import io.isochron.sql.Tables;
 import io.isochron.sql.bind.FromBinder.From;
 import io.isochron.sql.bind.Scope.Field;
 import io.isochron.sql.bind.Scope.Range;
 import io.isochron.sql.syntax.Syntax;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSnapshot;
 
@@ -36,6 +40,16 @@ final class NamePlaces {
   /** The columns that a star gives, out of those of some ranges. */
   record Star(List<Range> ranges, List<Field> columns) {}
 
+  /**
+   * A column that USING has computed from two, by a cast of one or as the first that is not NULL.
+   */
+  record Merged(Plan.JoinKind kind, Expr.Input left, Expr.Input right) {}
+
+  final Map<Expr.Input, Merged> merged = new HashMap<>();
+
+  /** For each subquery without an alias, the offset of a token in it. */
+  final IdentityHashMap<Range, Integer> unnamed = new IdentityHashMap<>();
+
   final Map<Integer, Item> items = new TreeMap<>();
   final Map<Integer, Qualifier> qualifiers = new TreeMap<>();
   final Map<Integer, Star> stars = new TreeMap<>();
@@ -51,6 +65,10 @@ final class NamePlaces {
 
   /** Notes an item of a FROM clause, unless it is a query or a function. */
   void item(Syntax syntax, SqlNode node, From source, From item, boolean hasAlias) {
+    if (item.ranges().getFirst().name().isEmpty()) {
+      SqlNode query = node.getKind() == SqlKind.LATERAL ? ((SqlCall) node).operand(0) : node;
+      unnamed.put(item.ranges().getFirst(), syntax.startOf(query));
+    }
     Found found = unplaced.remove(source.ranges().getFirst());
     SqlNode name = node instanceof SqlSnapshot at ? at.getTableRef() : node;
     if (found != null && found.reference.period().isChanges()) {

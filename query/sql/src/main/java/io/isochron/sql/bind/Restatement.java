@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.isochron.core.schema.Column;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Plan;
 import io.isochron.sql.Tables;
 import io.isochron.sql.bind.NamePlaces.Item;
 import io.isochron.sql.bind.NamePlaces.Star;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -207,15 +209,14 @@ public final class Restatement {
     List<String> parts = new ArrayList<>();
     for (List<Field> rest = star.columns(); !rest.isEmpty(); ) {
       Field next = rest.getFirst();
-      // None has a column that USING has merged, or one of a subquery without an alias.
       Range range =
-          star.ranges().stream()
-              .filter(it -> !it.name().isEmpty() && it.columns().contains(next))
-              .findFirst()
+          rangeOf(next.column(), star)
+              .filter(it -> !it.name().isEmpty() || repeatsName(star, it))
               .orElse(null);
       int count = 1;
       if (range == null) {
-        parts.add(identifier(next.name()));
+        String name = identifier(next.name());
+        parts.add(isRepeated(next, star) ? spelt(next.column(), star) + " AS " + name : name);
       } else if (hasOtherColumns(range) || Collections.indexOfSubList(rest, range.columns()) != 0) {
         parts.add(qualifier(range) + "." + identifier(next.name()));
       } else {
@@ -227,7 +228,50 @@ public final class Restatement {
     return String.join(", ", parts);
   }
 
+  /** A column in terms that no other of its name can be meant by. */
+  private String spelt(Expr.Input column, Star star) {
+    NamePlaces.Merged merged = places.merged.get(column);
+    if (merged == null) {
+      Range range = rangeOf(column, star).orElseThrow();
+      Field field = range.columns().get(values(range.columns()).indexOf(column));
+      return qualifier(range) + "." + identifier(field.name());
+    }
+    String left = spelt(merged.left(), star);
+    String right = spelt(merged.right(), star);
+    // The branches of a CASE get their common type, as the two sides of USING do.
+    return merged.kind() == Plan.JoinKind.FULL
+        ? "coalesce(%s, %s)".formatted(left, right)
+        : "CASE WHEN %b THEN %s ELSE %s END"
+            .formatted(merged.kind() != Plan.JoinKind.RIGHT, left, right);
+  }
+
+  /** None has a column that USING has computed. */
+  private static Optional<Range> rangeOf(Expr.Input column, Star star) {
+    return star.ranges().stream().filter(it -> values(it.columns()).contains(column)).findFirst();
+  }
+
+  private static boolean repeatsName(Star star, Range range) {
+    return range.columns().stream()
+        .filter(star.columns()::contains)
+        .anyMatch(it -> isRepeated(it, star));
+  }
+
+  private static boolean isRepeated(Field column, Star star) {
+    return star.columns().stream().filter(it -> it.name().equals(column.name())).count() > 1;
+  }
+
+  /** Gives a subquery an alias, unless it has been given one. */
+  private String aliasOfQuery(int offset) {
+    int last = text.endOfQuery(text.indexAt(offset));
+    String alias = aliases.computeIfAbsent(text.tokens().get(last).start(), _ -> unused("q"));
+    text.append(last, " AS " + identifier(alias));
+    return identifier(alias);
+  }
+
   private String qualifier(Range range) {
+    if (range.name().isEmpty()) {
+      return aliasOfQuery(requireNonNull(places.unnamed.get(range)));
+    }
     String alias = aliases.get(places.offsets.get(range));
     if (alias != null) {
       return identifier(alias);

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
@@ -39,17 +40,24 @@ public final class StoredExpressions {
    * Checks a default, and gives it as it is kept.
    *
    * @param sequences gives the id of the sequence that a literal names
+   * @param exists whether a literal names one. Only that of a {@code nextval} has to, since an
+   *     earlier release's dump may have any other ahead of its sequence
    */
   public static StoredExpression defineDefault(
       Source source,
       Column column,
       ZoneId usual,
       ToIntFunction<String> sequences,
+      Predicate<String> exists,
       UserTypes types) {
     requirePlain(source, "DEFAULT expression");
     ZoneId zone = requireNonNullElse(source.zone(), usual);
     Map<String, Integer> ids = new TreeMap<>();
-    sequenceNames(source.text()).forEach(it -> ids.put(it.text(), sequences.applyAsInt(it.text())));
+    RelationStrings strings = RelationStrings.in(source.text());
+    List<Token> drawn = strings.givenTo("nextval");
+    strings.ofDefault().stream()
+        .filter(it -> drawn.contains(it) || exists.test(it.text()))
+        .forEach(it -> ids.put(it.text(), sequences.applyAsInt(it.text())));
     Map<String, DataType> named = new TreeMap<>();
     StoredExpression stored =
         new StoredExpression(source.text(), zone.getId(), Map.of(), ids, named);
@@ -129,7 +137,7 @@ public final class StoredExpressions {
     String text =
         replaced(
             stored.text(),
-            sequenceNames(stored.text()).stream()
+            RelationStrings.in(stored.text()).ofDefault().stream()
                 .filter(it -> stored.sequences().containsKey(it.text()))
                 .toList(),
             it -> "'" + VolatileFunction.BY_ID + stored.sequences().get(it.text()) + "'");
@@ -220,11 +228,6 @@ public final class StoredExpressions {
       }
     }
     return replaced(text, prefixes, _ -> "");
-  }
-
-  /** The literals that are the argument of a {@code nextval}. */
-  private static List<Token> sequenceNames(String text) {
-    return RelationStrings.in(text).givenTo("nextval");
   }
 
   private static String replaced(String text, List<Token> tokens, Function<Token, String> by) {

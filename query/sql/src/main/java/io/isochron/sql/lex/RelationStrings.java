@@ -1,11 +1,13 @@
 package io.isochron.sql.lex;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The strings in SQL text that are constants of the type {@code regclass}: by a cast, or as the
@@ -36,6 +38,19 @@ public final class RelationStrings {
 
   Set<Token> all() {
     return found.keySet();
+  }
+
+  /** Those that name the sequence of a call. */
+  public List<Token> ofSequences() {
+    return found.keySet().stream().filter(it -> OF_SEQUENCES.contains(found.get(it))).toList();
+  }
+
+  /** Those that a default keeps by id, in order. */
+  public List<Token> ofDefault() {
+    return Stream.concat(givenTo("nextval").stream(), ofSequences().stream())
+        .distinct()
+        .sorted(Comparator.comparingInt(Token::start))
+        .toList();
   }
 
   /** Those that a function takes, and the strings that it takes cast to any type, in order. */

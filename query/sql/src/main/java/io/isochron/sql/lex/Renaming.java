@@ -56,7 +56,7 @@ public final class Renaming {
 
   /** Replaces the strings that name a default's sequences. */
   public static String ofSequences(String text, Function<String, Optional<String>> sequence) {
-    return ofRegclasses(text, RelationStrings.in(text).givenTo("nextval"), sequence);
+    return ofRegclasses(text, RelationStrings.in(text).ofDefault(), sequence);
   }
 
   /** Replaces the contents of some strings. */

@@ -14,6 +14,9 @@ import java.util.Map;
 public final class TokenEdits {
   private record Replacement(int last, String text) {}
 
+  private static final List<String> CONTINUE_QUERY =
+      List.of(")", "union", "intersect", "except", "order", "limit", "offset", "fetch");
+
   private final String text;
   private final List<Token> tokens = new ArrayList<>();
   private final Map<Integer, Integer> indexes = new HashMap<>();
@@ -44,6 +47,29 @@ public final class TokenEdits {
   /** The last token of a name whose parts are divided by dots. */
   public int endOfPath(int first) {
     return is(first + 1, ".") ? endOfPath(first + 2) : first;
+  }
+
+  /**
+   * The last parenthesis of a subquery in FROM, from its first word or a parenthesis before that.
+   */
+  public int endOfQuery(int first) {
+    return is(first, "(") ? endOfQuery(first + 1) : endOfQueryAround(first);
+  }
+
+  private int endOfQueryAround(int index) {
+    int open = unmatched(index - 1, -1, "(", ")");
+    int close = unmatched(open + 1, 1, ")", "(");
+    return is(open - 1, "(") && CONTINUE_QUERY.stream().anyMatch(it -> is(close + 1, it))
+        ? endOfQueryAround(open)
+        : close;
+  }
+
+  private int unmatched(int from, int step, String wanted, String other) {
+    int index = from;
+    for (int depth = 0; depth > 0 || !tokens.get(index).is(wanted); index += step) {
+      depth += is(index, other) ? 1 : is(index, wanted) ? -1 : 0;
+    }
+    return index;
   }
 
   /** Overrides an earlier replacement that begins with the same token. */

@@ -239,6 +239,11 @@ public final class Syntax {
             .start();
   }
 
+  /** The offset of the token at which the parser places any node. */
+  public int startOf(SqlNode node) {
+    return shift + first(node).start();
+  }
+
   private Token first(SqlNode node) {
     return text.token(node.getParserPosition().getLineNum());
   }

@@ -1,0 +1,11 @@
+# A default's `currval` followed its sequence's name
+
+**Found by** a model tester of clients, as a sibling of strings in views. After a rename, or on another search path, inserts got 42P01 or saved another sequence's number.
+
+**Cause.** A default kept the ids of only the sequences that it gave to `nextval`.
+
+**Fix.** It keeps those of `currval` and `setval` too, if they exist as it is defined. They then cannot be dropped without `CASCADE`, as in PostgreSQL.
+
+**Test.** `DefaultsOfWritesTest.aDefaultKeepsTheSequenceWhoseNumberItReads`.
+
+**Left.** Any other `regclass` string in a default, and any in a check, still follows its name (`anyOtherStringInADefaultKeepsItsRelation`, `soDoesOneInACheck`). A stored expression has no place for the ids of tables, and a check's would need new rules for drops, locks and commits.
