@@ -56,6 +56,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands {@code follow} and {@code ingest}, with a real broker. */
 class FeedsTest extends OnCluster {
@@ -419,10 +420,52 @@ class FeedsTest extends OnCluster {
         .containsExactly("2,b,7", "3,c,2", "7,e,0", "8,d,3");
   }
 
+  @Test
+  void oneStatementOfTheSourceMayChangeTheKeysOfARowAndItsParent() throws Exception {
+    first.run(
+        "CREATE TABLE chain (id INT PRIMARY KEY, body INT REFERENCES chain ON UPDATE CASCADE ON DELETE CASCADE)",
+        "INSERT INTO chain VALUES (1, NULL), (2, 1), (3, 2)");
+    long now = System.currentTimeMillis();
+    produce(
+        List.of(
+            half("chain", 0, now, EVENT.formatted("d", "before", 1, null, 1), "newkey"),
+            half("chain", 0, now, EVENT.formatted("c", "after", 11, null, 1), "oldkey"),
+            half("chain", 0, now, EVENT.formatted("d", "before", 2, 1, 2), "newkey"),
+            half("chain", 0, now, EVENT.formatted("c", "after", 12, 1, 2), "oldkey")));
+    produce("chain", 0, List.of(EVENT.formatted("u", "after", 12, 11, 3)));
+    run("ingest chain --from kafka:/chain --format debezium --once --interval 1min").succeeded();
+    assertThat(first.rows("TABLE chain")).containsExactlyInAnyOrder("11,null", "12,11", "3,12");
+  }
+
   private static ProducerRecord<String, String> half(
       String topic, int partition, long millis, String event, String header) {
     Header other = new RecordHeader("__debezium." + header, new byte[0]);
     return new ProducerRecord<>(topic, partition, millis, null, event, List.of(other));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ON UPDATE CASCADE has taken the row from under its delete",
+      withExceptions = AssertionError.class)
+  void aChildsDeleteHoldsThoughItsParentsLaterChangeOfKeyWasIngestedFirst() throws Exception {
+    String actions = " ON UPDATE CASCADE ON DELETE CASCADE";
+    first.run(
+        "CREATE TABLE bill (id INT PRIMARY KEY, body INT)",
+        "CREATE TABLE item (id INT REFERENCES bill"
+            + actions
+            + ", body INT, PRIMARY KEY (id, body))",
+        "CREATE TABLE remark (id INT, body INT, FOREIGN KEY (id, body) REFERENCES item"
+            + actions
+            + ")",
+        "INSERT INTO bill VALUES (1, 0)",
+        "INSERT INTO item VALUES (1, 2)");
+    produce("item", 0, List.of(EVENT.formatted("d", "before", 1, 2, 1)));
+    produce("bill", 0, List.of(EVENT.formatted("d", "before", 1, 0, 2)), "__debezium.newkey");
+    produce("bill", 0, List.of(EVENT.formatted("c", "after", 7, 0, 2)), "__debezium.oldkey");
+    for (String table : List.of("bill", "item")) {
+      run("ingest %s --from kafka:/%1$s --format debezium --once".formatted(table)).succeeded();
+    }
+    assertThat(first.rows("TABLE item")).isEmpty();
   }
 
   @Test

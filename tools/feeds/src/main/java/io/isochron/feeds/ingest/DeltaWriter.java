@@ -100,7 +100,7 @@ final class DeltaWriter {
       return new Outcome.Saved();
     }
     Offsets next = offsets.get(series).after(lines);
-    List<List<Line>> runs = runs(lines);
+    List<List<Line>> runs = runs(table.movesKeys() ? KeyMoves.movesFirst(lines) : lines);
     if (runs.size() > MOST_STATEMENTS) {
       return writeInHalves(series, lines);
     }
@@ -130,7 +130,7 @@ final class DeltaWriter {
     return writeInHalves(series, lines);
   }
 
-  /** Each half of a move of a key begins a run, so that its update can come before it. */
+  /** The delete of a change of key begins a run, so that its update can come before it. */
   private List<List<Line>> runs(List<Line> lines) {
     List<List<Line>> runs = new ArrayList<>();
     for (int from = 0, at = 1; at <= lines.size(); at++) {
@@ -143,7 +143,7 @@ final class DeltaWriter {
   }
 
   private boolean isMoved(Line line) {
-    return table.movesKeys() && line.keyChange() != null;
+    return table.movesKeys() && line.keyChange() != null && line.effect() == Line.Effect.DELETE;
   }
 
   private Outcome writeInHalves(int series, List<Line> lines) throws SQLException {
@@ -211,13 +211,12 @@ final class DeltaWriter {
       }
     }
     if (isMoved(first)
-        && first.effect() == Line.Effect.DELETE
         && !connection
             .run("SELECT 1" + table.rowsOf(List.of(requireNonNull(first.keyChange()).key())))
             .isEmpty()) {
       return unfit(
           first,
-          "it changes a row's key, but its create has not come or the new key is taken, and a delete would set off ON DELETE; run again once the create has come, or give the row its new key yourself, or if a row has that already, point the referring rows at it and delete the old one");
+          "it changes a row's key, but its create is not at hand or the new key is taken, and a delete would set off ON DELETE; give the row its new key yourself, or if a row has that already, point the referring rows at it and delete the old one");
     }
     if (run.stream().allMatch(it -> it.doubtfulKey() == null && it.unlogged() == null)) {
       return null;

@@ -9,7 +9,7 @@ sealed interface KeyChange {
   /** The same in both halves. */
   String id();
 
-  /** That of its own line's row. */
+  /** The new one in a create, and otherwise the old. */
   String key();
 
   /** The delete, with its row's key as {@link LineBuilder#keyValues} gives it. */
@@ -19,15 +19,18 @@ sealed interface KeyChange {
   record To(String id, String key) implements KeyChange {}
 
   /** The earlier half, once the other is known. The row gets its new key before that line. */
-  record Move(String id, String key, Line delete, Line create) implements KeyChange {
-    static Move of(Line earlier, Line later) {
-      KeyChange own = requireNonNull(earlier.keyChange());
-      return own instanceof From
-          ? new Move(own.id(), own.key(), earlier, later)
-          : new Move(own.id(), own.key(), later, earlier);
+  record Move(Line delete, Line create) implements KeyChange {
+    static Move of(Line one, Line other) {
+      return one.keyChange() instanceof From ? new Move(one, other) : new Move(other, one);
     }
 
-    String oldKey() {
+    @Override
+    public String id() {
+      return requireNonNull(delete.keyChange()).id();
+    }
+
+    @Override
+    public String key() {
       return requireNonNull(delete.keyChange()).key();
     }
 

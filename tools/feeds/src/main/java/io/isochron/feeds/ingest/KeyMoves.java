@@ -4,8 +4,14 @@ import io.isochron.client.Sql;
 import io.isochron.client.wire.WireConnection;
 import io.isochron.feeds.ingest.DeltaWriter.Outcome;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Writes the lines of a table whose changes of key have to be updates. As deletes they would set
@@ -68,6 +74,45 @@ final class KeyMoves implements LineWriter {
         .isEmpty();
   }
 
+  /**
+   * One delta's lines, with each move on its delete, and ahead of the upserts of other rows. Those
+   * can then share a statement. They need to, since a source cascades only at the end of its own
+   * statement, and so sends rows that refer to a former key before it mends them.
+   */
+  static List<Line> movesFirst(List<Line> lines) {
+    List<Line> sorted = new ArrayList<>();
+    List<Line> upserts = new ArrayList<>();
+    Set<Long> upserted = new HashSet<>();
+    Set<Line> early = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Line line : lines) {
+      if (!line.hasRow() || early.contains(line)) {
+        continue;
+      }
+      KeyChange.Move move = line.keyChange() instanceof KeyChange.Move it ? it : null;
+      boolean deletes = line.effect() == Line.Effect.DELETE;
+      if (move == null
+          ? deletes
+          : Stream.of(move.delete().keyHash(), move.create().keyHash(), Line.ANY_KEY)
+              .anyMatch(upserted::contains)) {
+        sorted.addAll(upserts);
+        upserts.clear();
+        upserted.clear();
+      }
+      if (move != null) {
+        sorted.add(move.delete().as(move, null));
+        early.add(move.delete());
+      } else if (deletes) {
+        sorted.add(line);
+      }
+      if (!deletes) {
+        upserts.add(move == null ? line : move.create());
+        upserted.add(line.keyHash());
+      }
+    }
+    sorted.addAll(upserts);
+    return sorted;
+  }
+
   /** Gives a row its new key, unless another has that. The move's delete then finds no row. */
   static String update(TargetTable table, KeyChange.Move move) {
     return "UPDATE %s SET (%s) = ROW%s WHERE (%2$s) = %s AND NOT EXISTS (SELECT 1%s)"
@@ -75,7 +120,7 @@ final class KeyMoves implements LineWriter {
             table.sqlName(),
             Sql.identifiers(table.key()),
             move.newKey(),
-            move.oldKey(),
+            move.key(),
             table.rowsOf(List.of(move.newKey())));
   }
 }

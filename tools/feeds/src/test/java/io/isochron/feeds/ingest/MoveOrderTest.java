@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -90,16 +91,19 @@ class MoveOrderTest {
       boolean isAll = to == topic.size();
       order.add(topic.subList(from, to), 0);
       for (List<Line> turn : SeriesOrder.turns(order.take(_ -> isAll), 2, true, true)) {
-        for (Line line : turn) {
-          Line due =
-              unapplied.stream()
-                  .filter(it -> it.partition() == line.partition())
-                  .findFirst()
-                  .orElseThrow();
-          assertThat(line.offset()).isEqualTo(due.offset());
-          unapplied.remove(due);
-          apply(line, table);
-          if (random.nextInt(25) == 0) {
+        for (List<Line> delta :
+            turn.stream().gather(Gatherers.windowFixed(1 + random.nextInt(9))).toList()) {
+          for (Line line : delta) {
+            Line due =
+                unapplied.stream()
+                    .filter(it -> it.partition() == line.partition())
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(line.offset()).isEqualTo(due.offset());
+            unapplied.remove(due);
+          }
+          KeyMoves.movesFirst(delta).forEach(line -> apply(line, table));
+          if (random.nextInt(15) == 0) {
             return;
           }
         }
@@ -110,8 +114,8 @@ class MoveOrderTest {
 
   private static void apply(Line line, Map<Integer, String> table) {
     if (line.keyChange() instanceof KeyChange.Move move
-        && table.containsKey(Integer.valueOf(move.oldKey()))) {
-      String row = requireNonNull(table.remove(Integer.valueOf(move.oldKey())));
+        && table.containsKey(Integer.valueOf(move.key()))) {
+      String row = requireNonNull(table.remove(Integer.valueOf(move.key())));
       assertThat(table.put(Integer.valueOf(move.newKey()), row)).isNull();
     }
     int key = (int) line.keyHash() - 1;
