@@ -9,7 +9,6 @@ import io.isochron.backup.standby.FormerColdFiles;
 import io.isochron.backup.standby.Snapshots;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.Operator;
-import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
 import io.isochron.config.TextFiles;
 import io.isochron.testkit.postgres.PostgresServer;
@@ -17,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.MethodOrderer;
@@ -28,44 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** {@code restore}, {@code standby} and its watcher, killed between their steps. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class KilledCommandsTest extends OnTwoSites {
-  private static final String ALL =
-      "SELECT sys_from, sys_to, count(*), sum(n) FROM t FOR SYSTEM_TIME ALL GROUP BY 1, 2 ORDER BY 1, 2";
-
-  @Override
-  ClusterConfig configure(ClusterConfig usual, Path folder) {
-    return ClusterConfig.local(
-        usual.node("gateway-1").sqlPort().listen().port(),
-        Map.of("catalog", 1, "row", 1, "column", 1, "memory", 0, "analytic", 0));
-  }
-
-  private long write() throws SQLException {
-    return first.commit(
-        "CREATE TABLE IF NOT EXISTS t (id INTEGER PRIMARY KEY, n BIGINT) WITH (shards = 2)",
-        "UPSERT INTO t SELECT g, g + read_delta() FROM generate_series(1, 20000) g");
-  }
-
-  /** Runs a command once for each moment, and kills it as soon after that as it can. */
-  private void killAt(List<Callable<Boolean>> moments, ProcessBuilder command) throws Exception {
-    Path output = cluster.folder().resolve("killed.log");
-    for (Callable<Boolean> moment : moments) {
-      write();
-      Process process = command.redirectOutput(output.toFile()).start();
-      while (process.isAlive() && !moment.call()) {
-        Thread.sleep(2);
-      }
-      int exit = process.destroyForcibly().waitFor();
-      if (exit == 0) {
-        return;
-      }
-      assertThat(exit).as(Files.readString(output)).isEqualTo(137);
-    }
-  }
-
-  private static Callable<Boolean> exists(Path site, String name) {
-    return () -> Files.exists(site.resolve(name));
-  }
-
+class KilledCommandsTest extends OnSmallSites {
   private static Callable<Boolean> hasCatalog(Path site) {
     return () -> Files.readString(site.resolve("catalog-1/node.log")).contains("starts Raft");
   }
