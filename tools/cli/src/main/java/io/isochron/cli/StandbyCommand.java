@@ -6,6 +6,7 @@ import io.isochron.backup.Backup;
 import io.isochron.backup.Formation;
 import io.isochron.backup.Restore;
 import io.isochron.backup.standby.FormerColdFiles;
+import io.isochron.backup.standby.NotedConsumer;
 import io.isochron.backup.standby.Promotion;
 import io.isochron.backup.standby.Snapshots;
 import io.isochron.backup.standby.Standby;
@@ -83,6 +84,7 @@ final class StandbyCommand implements Runnable {
         if (!isFormed() || !attach(standby, source, config, limit)) {
           seed(standby, source, config, limit);
         }
+        new NotedConsumer(own).replace(primary);
       } finally {
         watcher().filter(_ -> isFormed()).ifPresent(StandbyWatcher::start);
       }

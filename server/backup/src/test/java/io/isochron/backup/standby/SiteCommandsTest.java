@@ -6,17 +6,23 @@ import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.BareSite;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.SiteCommand;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.catalog.stream.StreamMethods;
 import io.isochron.client.Operator;
+import io.isochron.config.ConfigFile;
+import io.isochron.config.TextFiles;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +68,38 @@ class SiteCommandsTest {
       assertThat(Backup.latestState(observer).clusterId()).isEqualTo(own.state().clusterId());
       assertThat(own.formats).containsExactly(Format.OLDEST_WRITTEN);
     }
+  }
+
+  @Test
+  void aStandbyWithANewSecretDropsItsFormerConsumerButACopyDoesNot() throws IOException {
+    try (BareSite primary = new BareSite(folder.resolve("primary"));
+        Operator operator = new Operator(primary.file)) {
+      ConfigFile own = ConfigFile.in(folder.resolve("own"));
+      ConfigFile copy = ConfigFile.in(folder.resolve("copy"));
+      String first = followWithANewSecret(primary, operator, own);
+      Files.createDirectory(copy.folder());
+      Files.copy(
+          own.folder().resolve("standby-consumer"), copy.folder().resolve("standby-consumer"));
+      String ofCopy = followWithANewSecret(primary, operator, copy);
+      assertThat(primary.state().consumers()).containsOnlyKeys(first, ofCopy);
+
+      String second = followWithANewSecret(primary, operator, own);
+      new NotedConsumer(own).replace(operator);
+
+      assertThat(primary.state().consumers()).containsOnlyKeys(second, ofCopy);
+    }
+  }
+
+  private static String followWithANewSecret(BareSite primary, Operator operator, ConfigFile own) {
+    TextFiles.createFolder(own.folder());
+    TextFiles.deleteTree(own.secrets().folder());
+    own.secrets().generate();
+    String name = PrimaryLink.between(primary.file, own).consumer();
+    ConsumerChange create =
+        ConsumerChange.Create.ofCluster(primary.write(), NamedConsumer.USUAL_MAX_LAG);
+    primary.submit(new Command.ChangeConsumer(name, User.ADMIN, create));
+    new NotedConsumer(own).replace(operator);
+    return name;
   }
 
   /** A command that is cut off waits for its primary for some seconds, so the steps run at once. */
