@@ -325,6 +325,25 @@ class FeedsTest extends OnCluster {
   }
 
   @Test
+  void soItHasIfAnUpdateComesBackThroughATableThatTheUserCannotSee() throws Exception {
+    first.run(
+        "CREATE TABLE ring (id INT PRIMARY KEY, code INT UNIQUE, link INT) WITH (shards = 1)",
+        "CREATE TABLE ring_links (id INT PRIMARY KEY, code INT UNIQUE REFERENCES ring (code) ON UPDATE CASCADE) WITH (shards = 1)",
+        "ALTER TABLE ring ADD FOREIGN KEY (link) REFERENCES ring_links (code) ON UPDATE CASCADE",
+        "INSERT INTO ring VALUES (1, 10, NULL), (2, 20, NULL)",
+        "INSERT INTO ring_links VALUES (1, 10), (2, 20)",
+        "CREATE USER ring PASSWORD 'x'",
+        "GRANT SELECT, INSERT, UPDATE, DELETE ON ring TO ring");
+    produce("ring", 0, List.of("3,30,10", "1,11,", "2,10,", "4,40,10"));
+    runAs(
+            "ring",
+            "ingest ring --from kafka:/ring --once --interval 1min --format csv --columns id,code,link")
+        .succeeded();
+    assertThat(first.rows("SELECT id, link FROM ring WHERE id > 2 ORDER BY id"))
+        .containsExactly("3,11", "4,10");
+  }
+
+  @Test
   void recordsKeepTheirOrderWhenTheTableGetsAKeyAndAsTheyTakeNumbers() throws Exception {
     first.run(
         "CREATE TABLE steps (id INT NOT NULL, step TEXT, note TEXT, n SERIAL) WITH (shards = 1)");

@@ -26,17 +26,22 @@ enum RowTies {
   ALL;
 
   static RowTies of(WireConnection connection, String sqlName) throws SQLException {
-    // The user may not see the tables that refer to this one.
+    // The user may not see the tables that refer to this one. An action can come back only through
+    // those that it refers to, so it does not if all of those can be seen, and none refers to it.
     return valueOf(
         connection
             .run(
                 """
+                WITH RECURSIVE above (parent) AS (
+                  SELECT confrelid FROM pg_constraint WHERE conrelid = %1$s AND confupdtype IN ('c', 'n', 'd')
+                  UNION SELECT confrelid FROM pg_constraint JOIN above ON conrelid = parent WHERE confupdtype IN ('c', 'n', 'd'))
                 SELECT CASE
                   WHEN NOT (SELECT relhastriggers FROM pg_class WHERE oid = %1$s) THEN 'NONE'
                   WHEN NOT EXISTS (SELECT 1 FROM pg_index WHERE indrelid = %1$s AND indisunique AND NOT indisprimary) THEN 'BY_DELETES'
                   WHEN EXISTS (SELECT 1 FROM pg_constraint JOIN pg_index ON indexrelid = conindid
                       WHERE confrelid = %1$s AND confupdtype IN ('c', 'n', 'd') AND NOT indisprimary)
                     AND EXISTS (SELECT 1 FROM pg_constraint WHERE conrelid = %1$s AND confupdtype IN ('c', 'n', 'd')) THEN 'ALL'
+                  WHEN EXISTS (SELECT 1 FROM above WHERE parent NOT IN (SELECT oid FROM pg_class)) THEN 'ALL'
                   ELSE 'BY_UPDATES' END
                 """
                     .formatted(Sql.literal(sqlName) + "::regclass"))
