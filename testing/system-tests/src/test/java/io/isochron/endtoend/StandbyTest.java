@@ -2,26 +2,34 @@ package io.isochron.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.IncrementalBackup;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Namespace;
+import io.isochron.catalog.stream.StreamMethods;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.Operator;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -275,6 +283,56 @@ class StandbyTest extends OnTwoSites {
       copy.refusal("72000", truncated);
       assertThat(copy.rowsOfEach(STANDBY_ENGINES, ALL)).hasSize(10).isEqualTo(first.rows(ALL));
       assertThat(copy.number("SELECT count(*) FROM made")).isEqualTo(90_000);
+    }
+  }
+
+  @Test
+  @Order(4)
+  void truncatedDeltasWhoseColdFileIsLostAreGoneForAStandbyToo() throws Exception {
+    long before =
+        first.commit(
+            "CREATE TABLE lost (id INTEGER PRIMARY KEY) WITH (shards = 1)",
+            "INSERT INTO lost VALUES (1)");
+    try (Client copy = connect(standby);
+        Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
+      awaitLevel(first, copy);
+      link.cut();
+      long last = first.commit("DELETE FROM lost", "INSERT INTO lost VALUES (2)");
+      first.run("ALTER TABLE lost ARCHIVE HISTORY BEFORE DELTA " + last);
+      int table =
+          Backup.latestState(operator).tables().values().stream()
+              .filter(it -> it.name().equals("lost"))
+              .findFirst()
+              .orElseThrow()
+              .id();
+      try (Stream<Path> files = Files.list(cluster.folder().resolve("cold"))) {
+        for (Path file : files.filter(it -> it.toString().contains("_t" + table + "_")).toList()) {
+          Files.delete(file);
+        }
+      }
+      String node = cluster.config().node("row-1").rpc().listen().toString();
+      LongFunction<@Nullable IsochronException> refusal =
+          through -> {
+            var span = new StreamMethods.Span(table, 0, before, through, new byte[0]);
+            return catchThrowableOfType(
+                IsochronException.class,
+                () -> operator.call(node, StreamMethods.ROWS, span, Duration.ofMinutes(1)));
+          };
+      while (refusal.apply(last) == null) {
+        Thread.sleep(200); // The engine still has those versions.
+      }
+      assertThat(refusal.apply(last))
+          .extracting(IsochronException::state)
+          .isEqualTo(SqlState.DAMAGED);
+      first.run("ALTER TABLE lost TRUNCATE HISTORY BEFORE DELTA " + last);
+      // The node has to hear of this delta, and so of the truncation.
+      long later = first.commit("INSERT INTO lost VALUES (3)");
+      assertThat(refusal.apply(later))
+          .extracting(IsochronException::state)
+          .isEqualTo(SqlState.HISTORY_GONE);
+      first.run("DROP TABLE lost PURGE");
+      link.heal();
+      awaitLevel(first, copy);
     }
   }
 

@@ -11,6 +11,7 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.disk.Disk;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Done;
@@ -103,6 +104,12 @@ public final class SpanServer {
     byte[] next;
     try (BatchCursor all = VersionScan.open(peers, route, scan)) {
       next = readWholeKeys(all, versions);
+    } catch (IsochronException e) {
+      // Truncated history is kept only for the stream's readers, who can start again without it.
+      if (e.state() == SqlState.DAMAGED) {
+        table.requireEveryDeltaFrom(first);
+      }
+      throw e;
     }
     return new SpanRows(
         versions.isEmpty()
