@@ -13,5 +13,4 @@ Files whose names begin with a number or with `new-` mostly date from [format 2]
 ## Leads that nobody has tried
 
 - An apply checks a server's token only before and after.
-- A new part that is sent after a `COMMIT` has begun and been resumed may come before rows that the first `COMMIT` had already merged.
 - A scan in key order of the column or analytic engine holds a long row of each run, so dozens of unmerged ones could still get 53200 on a small node.

@@ -7,6 +7,7 @@ import io.isochron.catalog.Command;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,14 +43,14 @@ class ResumedWritesTest extends GatewayTest {
     assertThat(two.rows()).isEqualTo("1,a,11;2,b,0");
   }
 
-  /** Has {@link #two} act once the next commit of {@link #one} has been settled and sealed. */
-  private void overtakeNextCommitBy(String statements) {
+  /** Acts just before the next command of a kind by {@link #one}. */
+  private void beforeNext(Class<? extends Command> kind, ThrowingCallable action) {
     LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
     catalog.intercept(
         command -> {
-          if (command instanceof Command.Commit) {
+          if (kind.isInstance(command)) {
             catalog.behave();
-            assertThatNoException().isThrownBy(() -> two.run(statements));
+            assertThatNoException().isThrownBy(action);
           }
           return command;
         });
@@ -76,11 +77,39 @@ class ResumedWritesTest extends GatewayTest {
     String write = one.run("BEGIN; SELECT write_id()");
     one.run("UPSERT INTO # VALUES (1, 'whole', 1)");
     one.run("UPSERT INTO # (id, %s) VALUES (1, %s)".formatted(columns, values));
-    overtakeNextCommitBy("BEGIN; SELECT resume_write(%s); %s; COMMIT".formatted(write, more));
+    beforeNext(
+        Command.Commit.class,
+        () -> two.run("BEGIN; SELECT resume_write(%s); %s; COMMIT".formatted(write, more)));
 
     one.refuses(SqlState.NOT_PERMITTED, "COMMIT");
     two.run("SELECT await_applied(last_commit_delta())");
     assertThat(two.rows()).isEqualTo(row + ";2,b,20");
+  }
+
+  @ParameterizedTest(name = "a part follows: {0}")
+  @ValueSource(booleans = {true, false})
+  void rowsThatAnInterruptedCommitHasMergedHideNoPart(boolean partFollows) throws SQLException {
+    String write = one.run("BEGIN; UPSERT INTO # (id, name) VALUES (1, 'own'); SELECT write_id()");
+    part(write, 0).run("UPSERT INTO # VALUES (1, 'part', 1)");
+    beforeNext(
+        Command.CloseStream.class,
+        () -> {
+          two.run("BEGIN; SELECT resume_write(" + write + ")");
+          if (partFollows) {
+            part(write, 1).run("UPSERT INTO # VALUES (1, 'part', 2)");
+          }
+        });
+    one.refuses(SqlState.NOT_PERMITTED, "COMMIT");
+
+    if (partFollows) {
+      two.refuses(SqlState.ROLLED_BACK, "COMMIT");
+      assertThat(two.rows()).isEqualTo("1,a,10;2,b,20");
+    } else {
+      two.run("COMMIT");
+      assertThat(two.rows()).isEqualTo("1,own,1;2,b,20");
+      assertThat(two.run("SELECT row_count FROM sys.deltas WHERE delta = last_commit_delta()"))
+          .isEqualTo("2");
+    }
   }
 
   @ParameterizedTest

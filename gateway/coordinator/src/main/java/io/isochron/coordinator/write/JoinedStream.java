@@ -36,13 +36,13 @@ final class JoinedStream implements ChangeStream {
   /** What the catalog has added to the write's sums for it. */
   private List<Staged> closedWith = List.of();
 
-  JoinedStream(Writes writes, long write, long id, Duration maxWait) {
+  JoinedStream(Writes writes, long write, long id, boolean counted, Duration maxWait) {
     this.writes = writes;
     this.write = write;
     this.id = id;
     this.maxWait = maxWait;
     atStart = writes.peers().catalog().state();
-    stager = writes.stager(write, id, 0, true, maxWait);
+    stager = writes.stager(write, id, 0, counted, maxWait);
   }
 
   @Override

@@ -320,7 +320,29 @@ final class StagedChanges implements StagedRows {
       }
     }
 
+    /** Rows that an earlier owner's commit has merged would hide the values of a later part. */
+    private void requireNoLatePart() {
+      long firstMerge = Long.MAX_VALUE;
+      long lastPart = 0;
+      for (StageCalls.Finding chunk : findings.values()) {
+        long stream = chunk.place().stream();
+        if (PartStreams.isPart(stream)) {
+          lastPart = Math.max(lastPart, PartStreams.openedAt(write, stream));
+        } else if (stream > 0
+            && chunk.manifest().rows() == 0
+            && !streams.patches.containsKey(stream)) {
+          firstMerge = Math.min(firstMerge, stream);
+        }
+      }
+      if (lastPart > firstMerge) {
+        throw SqlState.ROLLED_BACK.error(
+            "write %d got a new part after a COMMIT had begun, and nothing was saved; run the transaction again"
+                .formatted(write));
+      }
+    }
+
     Batch fold(Batch wanted, BiFunction<List<Long>, ChangeFold, Batch> reader) {
+      requireNoLatePart();
       int[] columns = ColumnIds.union(wanted.ids(), ColumnIds.KEY, ColumnIds.OP);
       List<Long> order = new ArrayList<>();
       List<Batch> changes = new ArrayList<>();

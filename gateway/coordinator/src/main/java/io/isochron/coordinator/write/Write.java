@@ -243,13 +243,15 @@ public final class Write {
     List<Staged> mine = staging().drain();
     own.close();
     if (!mine.isEmpty()) {
-      openStream(List.of()).finish(mine, own.patches());
+      openStream(List.of(), true).finish(mine, own.patches());
     }
   }
 
-  private JoinedStream openStream(List<Integer> changed) {
+  private JoinedStream openStream(List<Integer> changed, boolean counted) {
     return writes.openStream(
-        new Command.OpenStream(id, user, changed, readDelta, null, Format.written() >= 4), maxWait);
+        new Command.OpenStream(id, user, changed, readDelta, null, Format.written() >= 4),
+        counted,
+        maxWait);
   }
 
   /** What {@link WriteBasis#filled} is to say. */
@@ -288,7 +290,7 @@ public final class Write {
     invariant(tables.contains(table), "a write changes only the tables that it holds");
     if (shared) {
       // Only the catalog can order this statement among those of other connections.
-      JoinedStream stream = openStream(List.of(table));
+      JoinedStream stream = openStream(List.of(table), true);
       if (oldestMark != null) {
         stream.makeUndoable();
         undoable.add(stream);
@@ -534,7 +536,8 @@ public final class Write {
     if (refolded == null) {
       return stream(table);
     }
-    JoinedStream stream = openStream(List.of());
+    // That its rows are not counted also tells a later owner that they are merged ones.
+    JoinedStream stream = openStream(List.of(), false);
     if (!stream.directlyFollows(refolded.open)) {
       stream.fail();
       throw stillRunning();

@@ -144,7 +144,7 @@ public final class Writes {
       @Nullable Long readDelta,
       Duration maxWait) {
     return openStream(
-        new Command.OpenStream(write, user, List.of(table), readDelta, login), maxWait);
+        new Command.OpenStream(write, user, List.of(table), readDelta, login), true, maxWait);
   }
 
   /**
@@ -164,7 +164,7 @@ public final class Writes {
     Command.OpenStream stream =
         new Command.OpenStream(write, user, List.of(table), readDelta, login);
     long index = leases.take(new Command.OpenPart(stream, part), maxWait);
-    return new JoinedStream(this, write, PartStreams.id(write, part, index), maxWait);
+    return new JoinedStream(this, write, PartStreams.id(write, part, index), true, maxWait);
   }
 
   /** Becomes the gateway of a shared write. The one before can no longer end it. */
@@ -182,8 +182,8 @@ public final class Writes {
     }
   }
 
-  JoinedStream openStream(Command.OpenStream open, Duration maxWait) {
-    return new JoinedStream(this, open.write(), leases.take(open, maxWait), maxWait);
+  JoinedStream openStream(Command.OpenStream open, boolean counted, Duration maxWait) {
+    return new JoinedStream(this, open.write(), leases.take(open, maxWait), counted, maxWait);
   }
 
   /** Readies changes for a stream, on the thread that made them. The caller may reuse its batch. */
