@@ -6,6 +6,7 @@
 
 **Fix.** Within a delta, moves go ahead of the upserts of other rows, which then share a statement (`KeyMoves.movesFirst`).
 
-**Left.** The create still gets 23503 if it cannot share a statement with the event that mends it: in a table with a unique constraint, if either lacks large values, or if the source changed over 1,000 keys at once. Nothing is lost.
+**Left.** The create still gets 23503 if it cannot share a statement with the event that mends it: in a table with a unique constraint, if either lacks large values, if the source changed over 1,000 keys at once, or if a delta ends between them.
+A move is also refused if a constraint ties the key to another column, or to another row with `NO ACTION`, that the source changed with it. Nothing is lost.
 
-**Test.** `FeedsTest.oneStatementOfTheSourceMayChangeTheKeysOfARowAndItsParent`.
+**Test.** `FeedsTest.oneStatementOfTheSourceMayChangeTheKeysOfARowAndItsParent`. `aKeyMayChangeTogetherWithAColumnThatAConstraintTiesToIt` is expected to fail.

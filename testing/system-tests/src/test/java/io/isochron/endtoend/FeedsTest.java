@@ -443,17 +443,54 @@ class FeedsTest extends OnCluster {
   void oneStatementOfTheSourceMayChangeTheKeysOfARowAndItsParent() throws Exception {
     first.run(
         "CREATE TABLE chain (id INT PRIMARY KEY, body INT REFERENCES chain ON UPDATE CASCADE ON DELETE CASCADE)",
-        "INSERT INTO chain VALUES (1, NULL), (2, 1), (3, 2)");
+        "INSERT INTO chain VALUES (1, NULL), (2, 1), (3, 2), (4, 3)");
     long now = System.currentTimeMillis();
     produce(
         List.of(
             half("chain", 0, now, EVENT.formatted("d", "before", 1, null, 1), "newkey"),
             half("chain", 0, now, EVENT.formatted("c", "after", 11, null, 1), "oldkey"),
             half("chain", 0, now, EVENT.formatted("d", "before", 2, 1, 2), "newkey"),
-            half("chain", 0, now, EVENT.formatted("c", "after", 12, 1, 2), "oldkey")));
-    produce("chain", 0, List.of(EVENT.formatted("u", "after", 12, 11, 3)));
+            half("chain", 0, now, EVENT.formatted("c", "after", 12, 1, 2), "oldkey"),
+            half("chain", 0, now, EVENT.formatted("d", "before", 3, 2, 3), "newkey"),
+            half("chain", 0, now, EVENT.formatted("c", "after", 13, 2, 3), "oldkey")));
+    produce(
+        "chain",
+        0,
+        List.of(
+            EVENT.formatted("u", "after", 12, 11, 4), EVENT.formatted("u", "after", 13, 12, 5)));
     run("ingest chain --from kafka:/chain --format debezium --once --interval 1min").succeeded();
-    assertThat(first.rows("TABLE chain")).containsExactlyInAnyOrder("11,null", "12,11", "3,12");
+    assertThat(first.rows("TABLE chain"))
+        .containsExactlyInAnyOrder("11,null", "12,11", "13,12", "4,13");
+  }
+
+  @Test
+  void eventsThatShareATimestampKeepTheOrderInWhichDebeziumMadeThem() throws Exception {
+    first.run(
+        "CREATE TABLE tied (id INT PRIMARY KEY, body INT REFERENCES tied ON DELETE CASCADE)",
+        "INSERT INTO tied VALUES (1, NULL), (2, 1), (3, 2), (4, 3)");
+    long now = System.currentTimeMillis();
+    String timed = EVENT.replace("}}", "},\"ts_ns\":%d}");
+    produce(
+        List.of(
+            new ProducerRecord<>("tied", 1, now, null, timed.formatted("u", "after", 3, 1, 1, 99)),
+            new ProducerRecord<>(
+                "tied", 0, now, null, timed.formatted("d", "before", 2, 1, 2, 100))));
+    run("ingest tied --from kafka:/tied --format debezium --once").succeeded();
+    assertThat(first.rows("TABLE tied")).containsExactlyInAnyOrder("1,null", "3,1", "4,3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the new key is checked beside the old values",
+      withExceptions = AssertionError.class)
+  void aKeyMayChangeTogetherWithAColumnThatAConstraintTiesToIt() throws Exception {
+    first.run(
+        "CREATE TABLE ranked (id INT PRIMARY KEY, body INT CHECK (body < id) REFERENCES ranked ON DELETE CASCADE)",
+        "INSERT INTO ranked VALUES (1, NULL), (2, 1)");
+    produce("ranked", 0, List.of(EVENT.formatted("d", "before", 2, 1, 1)), "__debezium.newkey");
+    produce("ranked", 0, List.of(EVENT.formatted("c", "after", 0, null, 1)), "__debezium.oldkey");
+    run("ingest ranked --from kafka:/ranked --format debezium --once").succeeded();
+    assertThat(first.rows("TABLE ranked")).containsExactlyInAnyOrder("0,null", "1,null");
   }
 
   private static ProducerRecord<String, String> half(

@@ -37,7 +37,7 @@ final class DeleteSearch implements AutoCloseable {
       return found.get(id);
     }
     found.keySet().retainAll(wanted);
-    TopicReader reader = opened == null ? new TopicReader(admin, layout) : opened;
+    TopicReader reader = opened == null ? new TopicReader(admin, layout, _ -> 0) : opened;
     opened = reader;
     List<Long> earliest = reader.earliest();
     List<Long> latest = reader.latest();

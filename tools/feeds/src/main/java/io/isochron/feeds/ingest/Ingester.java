@@ -85,7 +85,11 @@ public final class Ingester {
   private boolean runFromStoredOffsets(TopicAdmin admin) throws SQLException {
     Layout layout = awaitTopic(admin);
     TargetTable table = link.retrying(it -> TargetTable.describe(it, ingest.sqlTable()));
-    try (TopicReader reader = new TopicReader(admin, layout);
+    try (TopicReader reader =
+            new TopicReader(
+                admin,
+                layout,
+                ingest.format() == Ingest.Format.DEBEZIUM ? EventTime::nanos : _ -> 0);
         DeleteSearch search = new DeleteSearch(admin, layout, Decoder.of(ingest, table))) {
       return runFromStoredOffsets(admin, layout, table, reader, search);
     }

@@ -92,7 +92,7 @@ final class KeyMoves implements LineWriter {
       boolean deletes = line.effect() == Line.Effect.DELETE;
       if (move == null
           ? deletes
-          : Stream.of(move.delete().keyHash(), move.create().keyHash(), Line.ANY_KEY)
+          : Stream.of(move.delete().rowHash(), move.create().rowHash(), Line.ANY_KEY)
               .anyMatch(upserted::contains)) {
         sorted.addAll(upserts);
         upserts.clear();
@@ -106,7 +106,7 @@ final class KeyMoves implements LineWriter {
       }
       if (!deletes) {
         upserts.add(move == null ? line : move.create());
-        upserted.add(line.keyHash());
+        upserted.add(line.rowHash());
       }
     }
     sorted.addAll(upserts);

@@ -106,6 +106,11 @@ record Line(
         recordKeyHash);
   }
 
+  /** As {@link #keyHash}, though it also tells rows apart whose keys are not hashed. */
+  long rowHash() {
+    return keyHash != UNREAD_KEY ? keyHash : recordKeyHash;
+  }
+
   boolean hasRow() {
     return !columns.isEmpty();
   }

@@ -31,7 +31,7 @@ final class SeriesOrder {
         last = line;
       }
       boolean namesRow = hasKey && line.hasRow() && line.keyHash() != Line.ANY_KEY;
-      long row = line.keyHash() != Line.UNREAD_KEY ? line.keyHash() : line.recordKeyHash();
+      long row = line.rowHash();
       int earliest =
           Math.max(
               Math.max(floor, ofPartition.getOrDefault(line.partition(), 0)),

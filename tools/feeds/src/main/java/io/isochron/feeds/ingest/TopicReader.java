@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -50,16 +51,19 @@ final class TopicReader implements AutoCloseable {
     }
   }
 
-  private static final Comparator<Partition> OLDEST_FIRST =
-      Comparator.<Partition>comparingLong(it -> it.fetched.element().timestamp())
-          .thenComparingInt(it -> it.name.partition());
-
+  private final Comparator<Partition> oldestFirst;
   private final TopicAdmin admin;
   private final Layout layout;
   private final List<Partition> partitions;
   private final KafkaConsumer<byte[], byte[]> consumer;
 
-  TopicReader(TopicAdmin admin, Layout layout) {
+  /** {@code finerTime} orders the records of different partitions that share a timestamp. */
+  TopicReader(
+      TopicAdmin admin, Layout layout, ToLongFunction<ConsumerRecord<byte[], byte[]>> finerTime) {
+    oldestFirst =
+        Comparator.<Partition>comparingLong(it -> it.fetched.element().timestamp())
+            .thenComparingLong(it -> finerTime.applyAsLong(it.fetched.element()))
+            .thenComparingInt(it -> it.name.partition());
     this.admin = admin;
     this.layout = layout;
     partitions =
@@ -146,7 +150,7 @@ final class TopicReader implements AutoCloseable {
     if (partitions.stream().anyMatch(this::awaitsFetch)) {
       return records;
     }
-    Queue<Partition> turns = new PriorityQueue<>(OLDEST_FIRST);
+    Queue<Partition> turns = new PriorityQueue<>(oldestFirst);
     partitions.stream().filter(it -> !it.fetched.isEmpty()).forEach(turns::add);
     while (!turns.isEmpty()) {
       Partition next = turns.remove();

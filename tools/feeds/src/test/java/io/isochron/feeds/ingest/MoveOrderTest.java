@@ -153,6 +153,21 @@ class MoveOrderTest {
   }
 
   @Test
+  void aMoveGoesAheadOfOtherRowsThoughTheirKeysAreNotHashed() {
+    Line other = unhashed(0, Line.Effect.UPSERT);
+    Line delete = unhashed(1, Line.Effect.DELETE).as(new KeyChange.From("a", "1"), null);
+    Line create = unhashed(2, Line.Effect.UPSERT).as(new KeyChange.To("a", "2"), null);
+    Line move = delete.as(new KeyChange.Move(delete, create), null);
+    assertThat(KeyMoves.movesFirst(List.of(other, move, create)))
+        .containsExactly(move, other, create);
+  }
+
+  private static Line unhashed(int key, Line.Effect effect) {
+    return new Line(0, key, "id", Bytes.EMPTY, Line.UNREAD_KEY, effect)
+        .underRecordKey(new byte[] {(byte) key});
+  }
+
+  @Test
   void aDeleteThatReachesFarKeepsItsPlaceAmongTheLinesOfOtherSeries() {
     List<Line> lines =
         List.of(
