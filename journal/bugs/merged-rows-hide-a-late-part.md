@@ -1,6 +1,6 @@
 # Rows that an interrupted COMMIT had merged hid a later part's values
 
-**Found by** the model that fixed [resumed commits](resumed-commit-fails-after-settlement.md), by reading, and then shown in one process.
+**Found by** the model that fixed [resumed commits](resumed-commit-fails-after-settlement.md), by reading, and then shown in one process. A model tester of the core showed it on real ones.
 
 **How it showed.** A `COMMIT` merged a change of some columns with a part's. The write was then resumed and sent a greater part with the same key. It committed with the first part's value.
 

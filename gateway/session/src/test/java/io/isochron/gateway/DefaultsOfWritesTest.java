@@ -151,6 +151,54 @@ class DefaultsOfWritesTest extends GatewayTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a subquery draws a batch at a time",
+      withExceptions = AssertionError.class)
+  void soDoesOneWhoseNumberASubqueryDraws() throws SQLException {
+    createWithDrawnKey();
+    one.run(
+        "INSERT INTO #_t (id) SELECT * FROM (SELECT nextval('#_s') FROM generate_series(1, 3)) q");
+    assertThat(one.run("SELECT id, ref FROM #_t ORDER BY id")).isEqualTo("2,2;3,3;4,4");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the defaults are drawn after a batch of values",
+      withExceptions = AssertionError.class)
+  void eachOfSeveralRowsReadsTheNumberThatTheRowBeforeDrew() throws SQLException {
+    createWithDrawnKey();
+    one.run("INSERT INTO #_t (v) SELECT currval('#_s') FROM generate_series(1, 3)");
+    assertThat(one.run("SELECT id, v FROM #_t ORDER BY id")).isEqualTo("2,1;3,2;4,3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it is computed after a batch of rows",
+      withExceptions = AssertionError.class)
+  void returningReadsTheNumberOfItsOwnRow() throws SQLException {
+    createWithDrawnKey();
+    assertThat(one.run("INSERT INTO #_t (v) VALUES (1), (2) RETURNING id, currval('#_s')"))
+        .isEqualTo("2,2;3,3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each added column is filled on its own",
+      withExceptions = AssertionError.class)
+  void anAddedColumnReadsTheNumberThatAnotherDrewForItsRow() throws SQLException {
+    createWithDrawnKey();
+    one.run("INSERT INTO #_t (v) VALUES (1), (2)");
+    one.run("ALTER TABLE #_t ADD a INT DEFAULT nextval('#_s'), ADD b INT DEFAULT currval('#_s')");
+    assertThat(one.run("SELECT a - b FROM #_t")).isEqualTo("0;0");
+  }
+
+  private void createWithDrawnKey() throws SQLException {
+    one.run("CREATE SEQUENCE #_s; SELECT nextval('#_s')");
+    one.run(
+        "CREATE TABLE #_t (id INT PRIMARY KEY DEFAULT nextval('#_s'), ref INT DEFAULT currval('#_s'), v INT)");
+  }
+
+  @Test
   void oneRowIsComputedInTheOrderOfItsTablesColumns() throws SQLException {
     one.run("CREATE TABLE #_t (id INT GENERATED ALWAYS AS IDENTITY PRIMARY KEY, ref INT)");
     one.run("INSERT INTO #_t (ref) VALUES (currval('#_t_id_seq'))");
