@@ -167,6 +167,50 @@ class DefinitionEdgesTest extends GatewayTest {
     assertThat(one.run("TABLE # ORDER BY id")).isEqualTo("1,a,10,11,null;2,b,20,3,null");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1",
+        "UPDATE # SET n = 0 WHERE t = 'main'",
+        "DELETE FROM # WHERE t = 'main'"
+      })
+  void anOldRowNeverPassesToAnotherTenant(String change) throws SQLException {
+    one.run("ALTER TABLE # ADD t TEXT NOT NULL DEFAULT 'main'");
+    one.run("ALTER TABLE # DROP CONSTRAINT #_pkey, ADD PRIMARY KEY (t, id)");
+    one.run("INSERT INTO # VALUES (1, 'a', 10, 'acme'), (2, 'x', 99, 'acme')");
+    one.run(change);
+    one.run("RESTORE TABLE # TO DELTA " + loaded);
+    assertThat(one.rows()).isEqualTo("1,a,10,main;2,b,20,main");
+  }
+
+  @Test
+  void aLaterRowWithTheSameFormerKeyIsTheOneToGo() throws SQLException {
+    one.run("ALTER TABLE # DROP CONSTRAINT #_pkey, ADD k SERIAL PRIMARY KEY");
+    String rows = one.run("TABLE # ORDER BY id");
+    one.run("INSERT INTO # VALUES (1, 'a', 10, -1), (2, 'x', 99, -2)");
+    one.run("UPDATE # SET n = 0 WHERE id = 2 AND k > 0");
+    one.run("UPDATE # SET n = 20 WHERE id = 2 AND k > 0");
+    one.run("RESTORE TABLE # TO DELTA " + loaded);
+    assertThat(one.run("TABLE # ORDER BY id")).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1",
+        "ALTER TABLE # ALTER n TYPE TEXT",
+        "ALTER TABLE # ALTER token DROP DEFAULT"
+      })
+  void anUntouchedRowKeepsWhatItDrewAsAColumnWasAdded(String change) throws SQLException {
+    one.run("ALTER TABLE # ADD token UUID DEFAULT gen_random_uuid(), ADD s SERIAL");
+    one.run(change);
+    String row = one.run("SELECT * FROM # WHERE id = 2");
+    one.run("UPDATE # SET name = 'x' WHERE id = 1");
+    one.run("RESTORE TABLE # TO DELTA " + loaded);
+    assertThat(one.run("SELECT * FROM # WHERE id = 2")).isEqualTo(row);
+    assertThat(one.run("SELECT name, s FROM # WHERE id = 1")).isEqualTo("a,3");
+  }
+
   @Test
   void rowsThatHadNoKeyArePairedByAllTheirValues() throws SQLException {
     one.run("CREATE TABLE #_h (a INT, b NUMERIC, j JSON)");

@@ -1,5 +1,6 @@
 package io.isochron.gateway.change;
 
+import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
@@ -9,12 +10,15 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
+import io.isochron.executor.plan.ScanColumn;
 import io.isochron.executor.plan.SortKey;
+import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.plan.WindowCall;
 import io.isochron.executor.rows.Rows;
 import io.isochron.executor.rows.Selection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -46,14 +50,14 @@ final class PairedRows {
    * the old row, the new part of today's key, all of that key, and the two rows' numbers.
    *
    * @param wanted the old rows, in the shared columns
-   * @param today today's rows, in all columns
-   * @param isUnset whether such a row has nothing to take back in a newer column
+   * @param isUnset over today's columns, whether a row has nothing to take back in a newer one
+   * @param mayBeOld likewise, whether it may be paired at all
    * @param identity the shared columns in which a pair is alike
    */
-  Plan plan(Plan wanted, Plan today, Expr isUnset, List<Column> identity) {
+  Plan plan(Plan wanted, Expr isUnset, Expr mayBeOld, List<Column> identity) {
     List<Column> all = writer.table().schema().columns();
     Plan left = numbered(wanted, inputs(identity, shared, 0), List.of());
-    Plan right = numbered(today, inputs(identity, all, 0), inputs(key, all, 0));
+    Plan right = candidates(wanted, mayBeOld, identity);
     int width = left.types().size();
     Expr oldNumber = new Expr.Input(width - 1, DataType.BIGINT);
     Expr newNumber = new Expr.Input(width + all.size(), DataType.BIGINT);
@@ -69,6 +73,59 @@ final class PairedRows {
                 List.of(oldNumber, newNumber))
             .flatMap(List::stream)
             .toList());
+  }
+
+  /**
+   * Today's rows, and a number that is 0 for those which may not be paired. Of one identity, a row
+   * with an old row's values comes first, and then the one that has stood longest.
+   */
+  private Plan candidates(Plan wanted, Expr mayBeOld, List<Column> identity) {
+    Table table = writer.table();
+    List<Column> all = table.schema().columns();
+    Plan rows =
+        new Plan.TableScan(
+            TableRef.current(table.id(), table.name(), table.schema()),
+            Stream.<ScanColumn>concat(
+                    all.stream().map(ScanColumn::of), Stream.of(ScanColumn.Hidden.SYS_FROM))
+                .toList());
+    List<Expr> order = new ArrayList<>(List.of(ExprTrees.columns(rows.types()).getLast()));
+    order.addAll(inputs(key, all, 0));
+    if (!identity.equals(shared)) {
+      rows = markingWanted(rows, wanted);
+      order.addFirst(ExprTrees.columns(rows.types()).getLast());
+    }
+    List<Expr> groups = new ArrayList<>(inputs(identity, all, 0));
+    if (!mayBeOld.equals(Expr.Literal.TRUE)) {
+      groups.add(mayBeOld);
+    }
+    Plan numbered = numbered(rows, groups, order);
+    List<Expr> values = new ArrayList<>(inputs(all, all, 0));
+    values.add(
+        new Expr.Case(
+            List.of(mayBeOld),
+            List.of(ExprTrees.columns(numbered.types()).getLast()),
+            Expr.Literal.of(DataType.BIGINT, 0)));
+    return new Plan.Project(numbered, values);
+  }
+
+  /** Today's rows with more columns, of which the last is NULL unless an old row is alike. */
+  private Plan markingWanted(Plan today, Plan wanted) {
+    List<Expr> shown =
+        new ArrayList<>(ExprTrees.map(inputs(shared, shared, 0), RebuiltRestore::asShown));
+    shown.add(Expr.Literal.TRUE);
+    Plan marks = Plan.Aggregate.distinct(new Plan.Project(wanted, shown));
+    List<Expr> old = ExprTrees.columns(marks.types());
+    List<Expr> now = inputs(shared, writer.table().schema().columns(), 0);
+    List<Expr> alike =
+        IntStream.range(0, shared.size())
+            .mapToObj(
+                i ->
+                    Exprs.compare(
+                        Comparison.NOT_DISTINCT,
+                        RebuiltRestore.asShown(now.get(i)),
+                        ExprTrees.shift(old.get(i), today.types().size())))
+            .toList();
+    return new Plan.Join(Plan.JoinKind.LEFT, today, marks, Exprs.and(alike));
   }
 
   /** Numbers the rows of each identity, of which there may be several. */

@@ -137,7 +137,8 @@ final class RebuiltRestore {
         stageByKey(writer, rows, new Plan.Filter(today, isUnset));
       } else {
         PairedRows pairs = new PairedRows(writer, shared);
-        rows.run(pairs.plan(wanted, today, isUnset, identity()), past, delta).drain(pairs::write);
+        Plan plan = pairs.plan(wanted, isUnset, mayBeOld(writer.layout(shared)), identity());
+        rows.run(plan, past, delta).drain(pairs::write);
       }
     }
   }
@@ -169,12 +170,47 @@ final class RebuiltRestore {
 
   /** What tells an old row among today's: its key of then, or all of it if that key is gone. */
   private List<Column> identity() {
-    Schema then = past.schemaAt(delta);
-    List<Column> formerKey =
-        shared.stream().filter(it -> then.isKey(counterpart(it, then).orElseThrow())).toList();
-    return formerKey.size() < then.keyIds().size()
+    List<Column> formerKey = formerKey();
+    return formerKey.isEmpty()
         ? shared
         : shared.stream().filter(it -> formerKey.contains(it) || table.schema().isKey(it)).toList();
+  }
+
+  /** Today's columns that were the key; none if any of them is gone. */
+  private List<Column> formerKey() {
+    Schema then = past.schemaAt(delta);
+    List<Column> kept =
+        shared.stream().filter(it -> then.isKey(counterpart(it, then).orElseThrow())).toList();
+    return kept.size() < then.keyIds().size() ? List.of() : kept;
+  }
+
+  /**
+   * Whether one of today's rows may have been an old one. Where a key has been widened by a column
+   * with a constant default, such as a tenant, a row with another value there is another row.
+   */
+  private Expr mayBeOld(ChangeLayout layout) {
+    List<Column> key = table.schema().keyColumns();
+    List<Column> all = table.schema().columns();
+    return formerKey().isEmpty() || !key.containsAll(formerKey())
+        ? Expr.Literal.TRUE
+        : Exprs.and(
+            key.stream()
+                .filter(
+                    it -> !shared.contains(it) && !ColumnDefaults.wasDrawn(it, whole.generations()))
+                .filter(
+                    it ->
+                        hasConstantDefault(it, layout)
+                            || firstValue(it)
+                                .filter(first -> !first.equals(new Expr.Literal(it.type(), null)))
+                                .isPresent())
+                .map(it -> isUnset(new Expr.Input(all.indexOf(it), it.type()), it, layout))
+                .toList());
+  }
+
+  private static boolean hasConstantDefault(Column column, ChangeLayout layout) {
+    return column.defaultValue() != null
+        || layout.isComputed(column.id())
+            && ColumnDefaults.isConstant(layout.defaultExpression(column));
   }
 
   /** Whether one of today's rows has no value in a newer column outside the key. */
@@ -184,6 +220,7 @@ final class RebuiltRestore {
     return Exprs.and(
         all.stream()
             .filter(it -> !shared.contains(it) && !table.schema().isKey(it))
+            .filter(it -> !ColumnDefaults.wasDrawn(it, whole.generations()))
             .map(it -> isUnset(inputs.get(all.indexOf(it)), it, layout))
             .toList());
   }
@@ -192,9 +229,7 @@ final class RebuiltRestore {
   private Expr isUnset(Expr value, Column column, ChangeLayout layout) {
     List<Expr> unset = new ArrayList<>();
     firstValue(column).ifPresent(unset::add);
-    if (column.defaultValue() != null
-        || layout.isComputed(column.id())
-            && ColumnDefaults.isConstant(layout.defaultExpression(column))) {
+    if (hasConstantDefault(column, layout)) {
       unset.add(layout.defaultExpression(column));
     }
     if (unset.isEmpty()) {

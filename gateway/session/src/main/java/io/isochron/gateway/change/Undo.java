@@ -53,10 +53,10 @@ public final class Undo {
           new ResultColumn("skipped_key", DataType.TEXT),
           new ResultColumn("changed_by", DataType.BIGINT));
 
-  /** One shard's share of the work. */
-  private record Part(TableAccess history, int shard, long through) {
+  /** One shard's share of the work, and the columns in which its rows are compared. */
+  private record Part(TableAccess history, int shard, long through, List<Integer> compared) {
     Inverse open() {
-      int[] values = history.table().schema().valueIds();
+      int[] values = compared.stream().mapToInt(Integer::intValue).toArray();
       int[] ids = ColumnIds.union(values, ColumnIds.SYS_FROM, ColumnIds.KEY, ColumnIds.SYS_TO);
       Scan changed =
           new Scan(history.first(), history.last(), true, ids, KeyRange.ALL, List.of(), true);
@@ -245,11 +245,21 @@ public final class Undo {
     Schema then = history.table().schemaAt(after);
     requireNoneReplaced(history.table(), then, after);
     int[] kept = ColumnIds.union(then.valueIds(), ColumnIds.KEY, ColumnIds.OP);
-    ChangeLayout layout = writer.layout(sharedColumns(history.table().schema(), then));
+    Schema today = history.table().schema();
+    List<Column> shared = sharedColumns(today, then);
+    // A number or a token that a row drew as its column was added is no change to take back.
+    List<Integer> compared =
+        IntStream.of(today.valueIds())
+            .mapToObj(today::column)
+            .filter(
+                it -> shared.contains(it) || !ColumnDefaults.wasDrawn(it, List.of(history.table())))
+            .map(Column::id)
+            .toList();
+    ChangeLayout layout = writer.layout(shared);
     for (int shard = 0; shard < history.table().shardCount(); shard++) {
       if (history.table().shards().get(shard).neededFor(through) > after) {
         stage(
-            new Part(history, shard, through),
+            new Part(history, shard, through, compared),
             changes ->
                 layout.inPieces(
                     changes.project(kept),
