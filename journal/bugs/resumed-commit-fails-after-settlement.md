@@ -10,3 +10,6 @@ A sealed stage takes the chunks of a statement that the catalog has open. It sti
 **Test.** `ResumedWritesTest.aWriteIsResumedInTheMiddleOfItsCommit`.
 
 **Cost.** One more entry for such a `resume_write()`. Nodes of format 3 know only the one stream, so the discards begin with `cluster upgrade`.
+
+**Still open.** A model tester of the core found that a write is rolled back if it is resumed while its first `COMMIT` has a stream of merged rows open (`aWriteIsResumedWhileItsCommitStagesMergedRows`).
+The catalog cannot tell that stream from a running statement's, which a resume must not drop. Nothing is saved, and the error says so.

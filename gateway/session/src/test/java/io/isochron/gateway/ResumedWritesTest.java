@@ -2,6 +2,8 @@ package io.isochron.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.isochron.catalog.Command;
 import io.isochron.core.error.SqlState;
@@ -12,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resumed write keeps what its transaction read, and is its new connection's alone. */
 class ResumedWritesTest extends GatewayTest {
@@ -84,6 +87,22 @@ class ResumedWritesTest extends GatewayTest {
     one.refuses(SqlState.NOT_PERMITTED, "COMMIT");
     two.run("SELECT await_applied(last_commit_delta())");
     assertThat(two.rows()).isEqualTo(row + ";2,b,20");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "that stream looks like a running statement",
+      withExceptions = AssertionError.class)
+  void aWriteIsResumedWhileItsCommitStagesMergedRows() throws SQLException {
+    String write = one.run("BEGIN; UPSERT INTO # (id, name) VALUES (1, 'own'); SELECT write_id()");
+    part(write, 0).run("UPSERT INTO # VALUES (1, 'part', 1)");
+    two.run("BEGIN");
+    beforeNext(
+        Command.CloseStream.class,
+        () -> catchThrowable(() -> two.run("SELECT resume_write(" + write + "); COMMIT")));
+    assertThatThrownBy(() -> one.run("COMMIT")).isInstanceOf(SQLException.class);
+
+    assertThat(one.rows()).isEqualTo("1,own,1;2,b,20");
   }
 
   @ParameterizedTest(name = "a part follows: {0}")
