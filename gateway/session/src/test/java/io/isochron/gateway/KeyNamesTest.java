@@ -23,6 +23,18 @@ class KeyNamesTest extends GatewayTest {
     assertThat(one.run("SELECT count(*) FROM pg_class WHERE relname = '#_k'")).isEqualTo("1");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE VIEW #_k AS SELECT 1 AS n, CREATE INDEX #_k ON # (n)",
+    "CREATE INDEX #_k ON # (n), CREATE VIEW #_k AS SELECT 1 AS n",
+    "CREATE VIEW #_k AS SELECT 1 AS n, ALTER TABLE # ADD CONSTRAINT #_k UNIQUE (n)",
+    "CREATE VIEW #_k AS SELECT 1 AS n, CREATE SEQUENCE #_k",
+    "CREATE TABLE #_k (id INT), CREATE INDEX #_k ON # (n)"
+  })
+  void norIsAnyOtherName(String first, String overtaking) throws SQLException {
+    aKeysNameIsNotSharedWithWhatCommitsJustBeforeItsEntry(first, overtaking);
+  }
+
   @Test
   void aKeyWhoseUsualNameIsTakenJustBeforeItsEntryGetsAnother() throws SQLException {
     overtakeNextDefinitionBy("CREATE SEQUENCE #_a_pkey");

@@ -277,7 +277,7 @@ public final class OwnDefinitions {
     Runnable define = () -> pastBusyTables(() -> write.branch().define(parts, absent));
     if (hasSubmitted) {
       var _ = queues().pastNameLocks(session.patience(), Futures.asSupplier(define));
-      Optional<String> shared = overtakenKeyName(write);
+      Optional<String> shared = overtakenName(write);
       if (shared.isPresent()) {
         throw SqlState.DUPLICATE_TABLE.error(
             "relation \"%s\" already exists".formatted(shared.get()));
@@ -285,7 +285,7 @@ public final class OwnDefinitions {
     } else {
       Runnable takeBack = write.branch().savepoint();
       define.run();
-      if (locksOvertakenTable(write) || overtakenKeyName(write).isPresent()) {
+      if (locksOvertakenTable(write) || overtakenName(write).isPresent()) {
         takeBack.run();
         throw new NamedTables.Outdated();
       }
@@ -336,9 +336,9 @@ public final class OwnDefinitions {
 
   /**
    * A name that the write holds, and that another relation has taken since the running statement
-   * found it free. The catalog does not compare the names of primary keys with others.
+   * found it free. The catalog does not compare the names of all kinds with each other.
    */
-  private Optional<String> overtakenKeyName(Write write) {
+  private Optional<String> overtakenName(Write write) {
     CatalogState then = resolvedOn;
     if (!running || then == null || !named.isOutdated(then)) {
       return Optional.empty();
@@ -350,7 +350,7 @@ public final class OwnDefinitions {
     return Write.requireOpen(now.committed(), write.id()).definitions().locks().stream()
         .filter(lock -> lock.kind() == NameLock.Kind.RELATION)
         .map(NameLock::name)
-        .filter(name -> own.isShared(name) && committed.count(name) > found.count(name))
+        .filter(name -> own.count(name) > 1 && committed.count(name) > found.count(name))
         .findFirst();
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The stored names of a state's relations, with those of the indexes of its primary keys. */
 public final class RelationNames {
@@ -33,11 +34,12 @@ public final class RelationNames {
   }
 
   int count(String name) {
-    return byKey.getOrDefault(name, List.of()).size() + (state.hasRelation(name) ? 1 : 0);
-  }
-
-  /** Whether a key has this name, and so has something else. */
-  boolean isShared(String name) {
-    return byKey.containsKey(name) && count(name) > 1;
+    Stream<Boolean> kinds =
+        Stream.of(
+            state.table(name, state.lastDelta()).isPresent(),
+            state.views().containsKey(name),
+            state.sequences().byName().containsKey(name),
+            state.findIndexed(name).isPresent());
+    return byKey.getOrDefault(name, List.of()).size() + (int) kinds.filter(it -> it).count();
   }
 }
