@@ -62,6 +62,7 @@ class PastNamesTest extends GatewayTest {
         "CREATE TABLE #_child (id BIGINT REFERENCES #)",
         "CREATE TABLE #_like (LIKE #)",
         "CREATE VIEW #_v AS TABLE #",
+        "SELECT pg_get_serial_sequence('#', 'id')",
         "UPDATE #_log SET n = 0; CREATE TAG #_tag FOR TABLE #_log, #"
       })
   void norDoesItDefineAnythingOnAnother(String definition) throws SQLException {
@@ -77,12 +78,33 @@ class PastNamesTest extends GatewayTest {
     one.run(definition + "; COMMIT");
   }
 
-  @Test
-  void norDoesItGrantAViewThatHasTakenItsTablesName() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GRANT SELECT ON # TO #_u",
+        "CREATE VIEW #_v AS TABLE #",
+        "CREATE OR REPLACE VIEW # AS SELECT 'other' AS s",
+        "DROP VIEW #"
+      })
+  void norOnAViewThatHasTakenItsTablesName(String definition) throws SQLException {
     one.run("CREATE USER #_u");
     one.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE #");
     two.run("ALTER TABLE # RENAME TO #_old; CREATE VIEW # AS SELECT 'secret' AS s");
-    one.refuses(SqlState.ROLLED_BACK, "GRANT SELECT ON # TO #_u");
+    one.refuses(SqlState.ROLLED_BACK, definition);
+  }
+
+  @Test
+  void norOnATableThatHasTakenItsViewsName() throws SQLException {
+    one.run("CREATE USER #_u; CREATE VIEW #_v AS SELECT id FROM #");
+    one.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE #_v");
+    two.run("CREATE TABLE #_fresh (id INT PRIMARY KEY)");
+    one.run("GRANT SELECT ON #_fresh TO #_u");
+    one.run("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE #_v");
+    two.run("DROP VIEW #_v");
+    two.run("ALTER TABLE # RENAME TO #_v");
+    one.refuses(SqlState.ROLLED_BACK, "GRANT SELECT ON #_v TO #_u");
+    one.run("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE #_v");
+    one.run("GRANT SELECT ON #_v TO #_u; COMMIT");
   }
 
   @Test

@@ -55,6 +55,10 @@ public record AuditEvent(String kind, String object, String detail) {
         || object.equals(name) && (dropsTable() || kind.equals("purge_table"));
   }
 
+  public boolean dropsView(String name) {
+    return kind.equals("drop_view") && object.equals(name);
+  }
+
   /** Whether it is that a table was created under this name, or has been given it. */
   public boolean givesNameToTable(String name) {
     return object.equals(name)

@@ -47,9 +47,17 @@ public final class ViewDefinitions {
     Command.CreateView command = command(session, snapshot, statement, false);
     if (!snapshot.state().views().containsKey(command.view().name())) {
       IndexDefinitions.requireNoIndex(snapshot.state(), command.view().name());
+    } else if (statement.replace()) {
+      requireAsRead(session, snapshot.state(), statement.view(), command.view().name());
     }
     Definitions.submit(session, command);
     return new Result.Completed("CREATE VIEW");
+  }
+
+  private static void requireAsRead(
+      SessionState session, CatalogState state, TableName name, String stored) {
+    View view = requireNonNull(state.views().get(stored));
+    ReadRules.requireAsRead(session, state, name, Securable.view(view.id()));
   }
 
   static Command.CreateView command(
@@ -105,6 +113,9 @@ public final class ViewDefinitions {
                 pastTables.add(table.id());
               } else if (relation instanceof Tables.View view
                   && snapshot.state().views().containsKey(view.name())) {
+                if (reference.isLatest()) {
+                  requireAsRead(session, snapshot.state(), reference.name(), view.name());
+                }
                 views.put(view.name(), view.columns().size());
               } else if (relation instanceof Tables.Type && snapshot.state().formatVersion() >= 4) {
                 types.add(relation.name());
@@ -234,6 +245,7 @@ public final class ViewDefinitions {
       String name = session.searchPath().find(state, view);
       View found = state.views().get(name);
       if (found != null && found.materialized() == statement.materialized()) {
+        requireAsRead(session, state, view, name);
         names.add(name);
       } else if (found != null || state.table(name, state.lastDelta()).isPresent()) {
         throw SqlState.WRONG_OBJECT_TYPE.error(

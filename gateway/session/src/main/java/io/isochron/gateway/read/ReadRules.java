@@ -62,15 +62,22 @@ public final class ReadRules {
       SessionState session, CatalogState state, TableName name, Table table) {
     requireNamedAsRead(session, state, name, table);
     Long delta = session.transaction().snapshot();
-    if (delta != null
-        && !session.definitions().known().alters(table.name())
-        && state
-            .table(table.name(), delta)
-            .filter(
-                it -> !LogicalTable.of(state, it).id().equals(LogicalTable.of(state, table).id()))
-            .isPresent()) {
+    if (delta == null || session.definitions().known().alters(table.name())) {
+      return;
+    }
+    Table then = state.table(table.name(), delta).orElse(null);
+    if (then == null
+        ? table.droppedAt() == 0 && mayHaveBeenView(session, table.name(), delta)
+        : !LogicalTable.of(state, then).id().equals(LogicalTable.of(state, table).id())) {
       throw wasAnother(name, delta);
     }
+  }
+
+  /** Dropping a view takes no delta, so one that went just before the transaction counts too. */
+  private static boolean mayHaveBeenView(SessionState session, String name, long delta) {
+    return new PastEvents(session, session.definitions().known().committed())
+        .firstFrom(delta, it -> it.action().dropsView(name))
+        .isPresent();
   }
 
   /** The same for a table, a view or a sequence. */

@@ -67,7 +67,7 @@ public record VolatileCalls(SessionState session) {
   /** {@code pg_get_serial_sequence}. */
   static @Nullable String serialSequence(SessionState session, String table, String column) {
     CatalogState state = session.fresh();
-    Table owner = ReadRules.latest(state, session.searchPath(), nameIn(table));
+    Table owner = ReadRules.toDefine(session, state, nameIn(table));
     if (!session.rights(state).sees(owner)) {
       session.rights(state).require(Right.SELECT, owner);
     }
