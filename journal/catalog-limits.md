@@ -36,6 +36,9 @@ Many faults had been written down as limits, or as leads that nobody had tried. 
 | A list of keys holds all the long rows that follow short ones | [Entry](bugs/list-of-keys-fills-a-heap.md) |
 | A standby that is promoted far behind has a narrow sequence behind its rows | [Entry](bugs/lagging-standby-sequence-behind-rows.md) |
 | A node that starts takes a snapshot's delta for its own | [Entry](bugs/starting-node-takes-snapshots-delta.md) |
+| Two old disks hide that spares have taken votes | [Entry](bugs/two-old-disks-hide-seated-spares.md) |
+| Damage that lengthens a log's last record passes for a torn write | [Entry](bugs/lengthened-record-passes-for-torn.md) |
+| A former gateway's late request spoils a committed stage | [Entry](bugs/late-settlement-spoils-a-stage.md) |
 
 ## Open, with a test that is expected to fail
 
@@ -59,6 +62,7 @@ In each, two runs look the same to those who must decide, and a promise demands 
 | Limit | The other run |
 | --- | --- |
 | Of three members, one dies and one restarts, and commits stop | The restarted disk is old, and only the dead member has a delta |
+| The first members start an old catalog if old disks hide that spares took votes, and nobody who saw that runs | An ordinary restart, with dead spares |
 | Gateways that are cut off, with every engine node that they reach, serve what a new gateway has revoked | The catalog is down, and they must serve. From its own side they are dead, and must be replaceable |
 | A recovery keeps changes that never committed | They were acknowledged, and all who knew are lost |
 | A recovery loses deltas, revokes and purges that only lost members had, and misses deletions that only silent nodes know of | They never happened |
@@ -118,3 +122,5 @@ No test shows these, and nothing proves them gone.
 | Two fault tests failed at a load average near 275 | Their seeds fix the faults but not the timing. Both run with a new seed in every CI |
 | A memory node with a heap of 188 MB ran out of it | It ran 12 rebuilds at once, and would now run one large and two small. The same seed then passed 30 minutes. Lookups of long rows could also do that, and are fixed |
 | A record check with seed 77123 met a second undocumented SQLSTATE | Its record and the code were not kept. Three later runs with that seed met none but 53100, which is now documented; the last judged 7,764 errors |
+| An analytic node stopped once on "Bad file descriptor" for a file that it had open, at a load average of 340 | Something else may have closed that number. The code's own calls of `close` were read, and look right. Under `strace`, no `close` failed in seven minutes of kills, partitions and resets on nine nodes. The tester's harness is not ruled out |
+| A gateway's reads stalled for 3.5 s after its link to the leader was cut, where two are promised | Seen once, at a load average of 430 |

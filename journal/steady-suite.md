@@ -15,13 +15,21 @@ Three tests had failed by chance: `OldCatalogFolderTest`, and the fault tests `b
 | An `INSERT` into the embedded ClickHouse could wait for ever | [Its input is closed](bugs/embedded-clickhouse-waits-on-its-input.md) |
 | The end of the output did not name the failed test | `./isochron test` repeats the failures last |
 | `StandbyTest` took a trailing consumer for a standby that had lost its history | It waits until the first delta that the standby missed is given up |
-| `StandbyTest` compared tags while that of a stopped watcher's backup had yet to expire (by the times in its log) | [A watcher that is stopped drops its tag](bugs/stopped-watcher-leaves-its-tag.md) |
+| `StandbyTest` compared tags while that of a stopped watcher's backup had yet to expire | That was a bug: a stopped watcher now drops its tag |
+| `NettyNetworkTest` gave its peer up as silent before its twenty calls were queued | They are queued in one task of their loop |
 
 A model that wrote none of these changes compared the tests. It found the new wait of `bursts` acceptable though not identical, and noted that the idle class lightens the fault tests' load.
 It found `power-cuts` weaker while that ran only with `start_with_member_absent`. The case now begins under the default gate, and another model has checked that.
 
-`OldCatalogFolderTest` passed ten of ten runs at 3d77b3ce, beside other clusters and builds. The load average was 80 to 430, where the suite alone reaches about 170. The two fault tests have not had their ten runs.
+`OldCatalogFolderTest` passed ten of ten runs at 3d77b3ce, beside other clusters and builds. The load average was 80 to 430, where the suite alone reaches about 170.
+The two fault tests ran ten times each at 6272b5bc, with new seeds, beside other clusters and builds.
 
-`NettyNetworkTest.callsToAPausedPeerFailRatherThanPileUp` failed once outside a full run. It took 11 s, so its peer was probably given up as silent before the twenty calls were queued. It is unchanged.
+| Test | Passed | Load average |
+| --- | --- | --- |
+| `bursts` | 10 | Up to 450; over 115 in the last eight |
+| `real-engines` | 9 | Up to 430; over 115 in the last nine |
+
+Seed 687837825 failed at a load of 300, beside a second run of that test. The emptied ClickHouse server had its 320 copies back in 84 s, at a steady pace, but one still lagged when the 120 s ended.
+That is [the known slowness](clickhouse-and-tarantool.md#small-commits-starved-the-rest) of that engine. It is not fixed, and the test is unchanged.
 
 One failure has no known cause, and was seen once: `Process.onExit().join()` never returned for a dead process in `FeedsTest`, at a load of 300.
