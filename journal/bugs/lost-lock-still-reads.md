@@ -4,8 +4,8 @@
 
 **Cause.** Those reads use shorter proofs than the one beside which the lock was checked.
 
-**Fix.** A read of a named delta checks the lock in the state that it proves. Without a majority that state has all that any gateway knows, and so every lock that was granted. Point reads of a lock's holder take the general path.
+**Fix.** A read of a named delta checks the lock in the state that it proves. Without a majority that state has all that any gateway knows, and so every lock that was granted. Point reads of a lock's holder take the general path. `FETCH`, which a model tester then found to go on, asks the catalog too.
 
-**Test.** `AdvisoryLocksTest.norDoesItRead`, and `itsHolderReadsANamedDeltaWithoutAMajority`.
+**Test.** `AdvisoryLocksTest.norDoesItRead`, `norDoesItFetch`, and `itsHolderReadsANamedDeltaWithoutAMajority`.
 
-**Cost.** While a connection holds an advisory lock, its point reads cost as much as a small query, and wait for an election.
+**Cost.** While a connection holds an advisory lock, its point reads and fetches cost as much as a small query, and wait for an election.

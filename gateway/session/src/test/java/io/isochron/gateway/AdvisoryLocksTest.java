@@ -156,6 +156,16 @@ class AdvisoryLocksTest extends GatewayTest {
     String read = query.replace("@", Long.toString(loaded));
     one.run("CREATE VIEW #_view AS SELECT * FROM #");
     one.run("SELECT pg_advisory_lock(1)");
+    refusesOnceItsLockIsLost(read);
+  }
+
+  @Test
+  void norDoesItFetch() throws Exception {
+    one.run("SELECT pg_advisory_lock(1); BEGIN; DECLARE c CURSOR FOR TABLE #");
+    refusesOnceItsLockIsLost("FETCH c");
+  }
+
+  private void refusesOnceItsLockIsLost(String read) throws SQLException {
     assertThat(one.run(read)).isNotEmpty();
     // The gateway has yet to hear of the loss, so nothing but the read can end the session.
     LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VolatileCallsTest extends GatewayTest {
   @ParameterizedTest
@@ -84,5 +85,15 @@ class VolatileCallsTest extends GatewayTest {
     assertThat(one.run("SELECT nextval('#_idle')")).isEqualTo("1");
     assertThat(one.run("SELECT CASE WHEN n > 0 THEN (SELECT nextval('#_idle')) END FROM #_few"))
         .isEqualTo("2;2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the select list's call is not taken for that of the key",
+      withExceptions = SQLException.class)
+  void aKeyOfGroupsMayDrawInASubquery() throws SQLException {
+    one.run("CREATE SEQUENCE #_k");
+    assertThat(one.run("SELECT n + (SELECT nextval('#_k')), count(*) FROM # GROUP BY 1 ORDER BY 1"))
+        .isEqualTo("11,1;21,1");
   }
 }

@@ -59,7 +59,7 @@ public final class SessionLocks {
   public boolean lock(Mode mode, boolean forTransaction, boolean waits) {
     Held lock = held.get(mode);
     if (lock != null) {
-      requireHeld(session.fresh());
+      confirm();
     } else {
       OptionalLong id = acquire(mode, waits);
       if (id.isEmpty()) {
@@ -170,6 +170,13 @@ public final class SessionLocks {
   public boolean endWithTransaction() {
     return holdsAny()
         && held.values().stream().anyMatch(it -> it.sinceSavepoint != Held.NOT_BY_TRANSACTION);
+  }
+
+  /** Refuses unless the catalog still has every lock of this session. It blocks if there is any. */
+  public void confirm() {
+    if (holdsAny()) {
+      requireHeld(session.fresh());
+    }
   }
 
   /** Refuses if a state has taken a lock away, so that the client cannot act as if it had it. */
