@@ -21,6 +21,8 @@ Three tests had failed by chance: `OldCatalogFolderTest`, and the fault tests `b
 A model that wrote none of these changes compared the tests. It found the new wait of `bursts` acceptable though not identical, and noted that the idle class lightens the fault tests' load.
 It found `power-cuts` weaker while that ran only with `start_with_member_absent`. The case now begins under the default gate, and another model has checked that.
 
+A third model found the later changes to `NettyNetworkTest`, `SparesTest`, `StageServerTest` and `KilledCommandsTest` as strict as before, and those to `LogFilesTest` and the watcher's case of `StandbyTest` stricter.
+
 `OldCatalogFolderTest` passed ten of ten runs at 3d77b3ce, beside other clusters and builds. The load average was 80 to 430, where the suite alone reaches about 170.
 The two fault tests ran ten times each at 6272b5bc, with new seeds, beside other clusters and builds.
 

@@ -8,4 +8,6 @@
 
 **Test.** `ResumedWritesTest.theFormerConnectionIsToldToRunItAgainOnlyIfItWasRolledBack`.
 
+**Left.** By reading, a former gateway that is cut off from the catalog still gives 55000 for its own `COMMIT`. That one has saved nothing, but the connection that resumed the write may have.
+
 **Cost.** Such a failure reads the records of the deltas since its write began.

@@ -7,12 +7,12 @@
 
 **Fix.**
 
-- Gateways and engine nodes store where in the log they last saw the spares change. While a spare is silent, a gate asks them, and waits for the spares if its best log ends before that.
+- Gateways and engine nodes store where in the log they last saw the spares change. While a spare is silent, a gate asks them, and waits for the spares if its best log ends before that. It remembers their answers, as a model reviewer found that it must.
 - Such a node refuses a catalog that lacks that entry.
 - A member keeps its log if the catalog's lineage left its own before its snapshot. It takes a snapshot after each change of voters, so that this covers the change.
 
 **What remains.** If no spare and no such node runs, the three start, since their disks are those of an ordinary restart with dead spares. No node that saw an exchange then serves, and every delta is in the spares' logs.
 
-**Test.** `SparesTest.aNodeThatSawTheExchangesHasTwoOldDisksWaitForTheSpares` and the two after it.
+**Test.** `SparesTest.aNodeThatSawTheExchangesHasTwoOldDisksWaitForTheSpares` and the three after it.
 
 **Cost.** A small file on each node of a cluster that has spares. With no leader, a silent spare and a node that is cut off, a start takes a second longer.

@@ -2,7 +2,6 @@ package io.isochron.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
@@ -29,7 +28,6 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -311,28 +309,29 @@ class StandbyTest extends OnTwoSites {
         }
       }
       String node = cluster.config().node("row-1").rpc().listen().toString();
-      LongFunction<@Nullable IsochronException> refusal =
-          through -> {
-            var span = new StreamMethods.Span(table, 0, before, through, new byte[0]);
-            return catchThrowableOfType(
-                IsochronException.class,
-                () -> operator.call(node, StreamMethods.ROWS, span, Duration.ofMinutes(1)));
-          };
-      while (refusal.apply(last) == null) {
-        Thread.sleep(200); // The engine still has those versions.
-      }
-      assertThat(refusal.apply(last))
-          .extracting(IsochronException::state)
-          .isEqualTo(SqlState.DAMAGED);
+      LongFunction<StreamMethods.Span> upTo =
+          through -> new StreamMethods.Span(table, 0, before, through, new byte[0]);
+      assertThat(firstRefusal(operator, node, upTo.apply(last))).isEqualTo(SqlState.DAMAGED);
       first.run("ALTER TABLE lost TRUNCATE HISTORY BEFORE DELTA " + last);
       // The node has to hear of this delta, and so of the truncation.
       long later = first.commit("INSERT INTO lost VALUES (3)");
-      assertThat(refusal.apply(later))
-          .extracting(IsochronException::state)
-          .isEqualTo(SqlState.HISTORY_GONE);
+      assertThat(firstRefusal(operator, node, upTo.apply(later))).isEqualTo(SqlState.HISTORY_GONE);
       first.run("DROP TABLE lost PURGE");
       link.heal();
       awaitLevel(first, copy);
+    }
+  }
+
+  /** A span is given for as long as some engine still has its versions. */
+  private static SqlState firstRefusal(Operator operator, String node, StreamMethods.Span span)
+      throws InterruptedException {
+    while (true) {
+      try {
+        operator.call(node, StreamMethods.ROWS, span, Duration.ofMinutes(1));
+      } catch (IsochronException e) {
+        return e.state();
+      }
+      Thread.sleep(200);
     }
   }
 

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.Seating;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,6 +49,9 @@ final class Gate {
 
   /** The spares of each best log so far, by name. A better one may show that they vote. */
   private final Map<String, String> everSpares = new TreeMap<>();
+
+  /** What other nodes have said of the spares so far. It stays true if they fall silent. */
+  private final Set<Seating> seatings = new HashSet<>();
 
   /** What a member is to do, unless it must wait. */
   sealed interface Verdict {
@@ -277,9 +282,10 @@ final class Gate {
     return new Census(image, log, silent, empty, term);
   }
 
-  /** Whether a node that answers has seen the spares change after the end of a log. */
+  /** Whether a node that has answered has seen the spares change after the end of a log. */
   private boolean hasMissedSeating(RaftImage image, Roll roll) {
-    return peers.askAll(roll.witnesses(), CatalogMethods.SEATING).values().stream()
+    seatings.addAll(peers.askAll(roll.witnesses(), CatalogMethods.SEATING).values());
+    return seatings.stream()
         .filter(seen -> seen.bindsOn(image.committedState()))
         .anyMatch(seen -> image.last().isBefore(new Position(seen.lineage().term(), seen.index())));
   }

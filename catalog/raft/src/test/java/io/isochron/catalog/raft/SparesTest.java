@@ -188,6 +188,24 @@ class SparesTest {
   }
 
   @Test
+  void theyGoOnWaitingOnceThatNodeHasStopped() throws Exception {
+    try (Members members = new Members(root, THREE, 10_000).form()) {
+      UUID cluster = members.member("catalog-1").clusterId().join();
+      long deltas = hideTwoExchanges(members, 2);
+      var _ = members.joinWithDisk("gateway-2", cluster);
+      THREE.forEach(members::start);
+      THREE.forEach(name -> members.awaitWaitingFor(name, TWO_SPARES + " to answer"));
+
+      members.stop("gateway-2");
+      Thread.sleep(4000); // Long enough for several attempts.
+
+      THREE.forEach(name -> members.awaitWaitingFor(name, TWO_SPARES + " to answer"));
+      TWO_SPARES.forEach(name -> members.startBeside(name, Members.FIVE));
+      members.assertHolds(members.join("gateway-1"), deltas);
+    }
+  }
+
+  @Test
   void anOldCatalogThatStartsAloneIsRefusedAndTheSparesKeepEveryDelta() throws IOException {
     try (Members members = new Members(root, THREE, 10_000).form()) {
       UUID cluster = members.member("catalog-1").clusterId().join();
