@@ -4,14 +4,21 @@
 
 **Cause.** `ON UPDATE CASCADE` gives the child a new key while its own topic still has a delete for the old one. That delete finds no row, just as after a cascade of its parent's delete.
 
-**Open.** Three ways were weighed, and none was built:
+**Fix.** The child's `ingest` now stops at that delete, saves nothing of it, and names the remedy. So it does at the child's own change to a key that no cascade has given.
+It reads the key's versions, and sees whether the last that its own events can have made was ended by a delta that wrote the parent and changed keys of the child (`CascadedKeys`).
+To make that unambiguous, the parent's `ingest` puts its changes of key and its deletes in different deltas, if it can see such a child.
 
-| Way | Why not |
+| Other way | Why not |
 | --- | --- |
-| The child's `ingest` asks what became of a row that it misses | Only a scan of the table's history tells, and every cascaded delete would need one |
+| The child's `ingest` deletes the moved row | The history does not say which of several like rows it became |
 | The parent's change is a delete wherever all that it reaches has events | It would lose the rows of tables that are not ingested, and children's large values |
 | The parent's `ingest` stops if a child's key would change | It would stop at every such change, even with the child's topic level |
 
-What it needs is one order for the topics of related tables.
+**Left.** To go on by itself, `ingest` would need one order for the topics of related tables. The row still stays unnoticed if the user may not read both tables, if their history is gone,
+if the child's key includes a unique column of the parent and not its key, if parents only exchanged keys, or if the two events of the child's own change of key are read apart.
 
-**Test.** `FeedsTest.aChildsDeleteHoldsThoughItsParentsLaterChangeOfKeyWasIngestedFirst`, expected to fail.
+**Tests.** `FeedsTest.ingestStopsWhereAParentsLaterChangeOfKeyHasTakenARowFromUnderItsEvent` and `itGoesOnWhereTheRowWasDeletedWithItsParentOrItsOwnEventsHaveCaughtUp`.
+`aChildsDeleteHoldsThoughItsParentsLaterChangeOfKeyWasIngestedFirst` and `thatDeleteDoesNotMissItsRowUnnoticedForAUserWhoCannotReadTheParent` are expected to fail.
+
+**Cost.** Such a child reads its history for each 500 deletes, and its parent takes a delta wherever deletes and changes of key alternate.
+It also stops where the miss would have done no harm, as when the source later inserts a row with the moved one's key.

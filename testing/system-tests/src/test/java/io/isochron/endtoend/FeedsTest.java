@@ -67,6 +67,7 @@ class FeedsTest extends OnCluster {
   private final List<Process> started = new ArrayList<>();
   private KafkaServer kafka;
   private Path folder;
+  private int changesOfKey;
 
   @BeforeAll
   void startKafka(@TempDir Path scratch) throws IOException {
@@ -480,9 +481,6 @@ class FeedsTest extends OnCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the new key is checked beside the old values",
-      withExceptions = AssertionError.class)
   void aKeyMayChangeTogetherWithAColumnThatAConstraintTiesToIt() throws Exception {
     first.run(
         "CREATE TABLE ranked (id INT PRIMARY KEY, body INT CHECK (body < id) REFERENCES ranked ON DELETE CASCADE)",
@@ -493,6 +491,158 @@ class FeedsTest extends OnCluster {
     assertThat(first.rows("TABLE ranked")).containsExactlyInAnyOrder("0,null", "1,null");
   }
 
+  private void produceChangeOfKey(String topic, int id, Object body, int newId, Object newBody) {
+    long now = System.currentTimeMillis();
+    int lsn = ++changesOfKey;
+    produce(
+        List.of(
+            half(topic, 0, now, EVENT.formatted("d", "before", id, body, lsn), "newkey"),
+            half(topic, 0, now, EVENT.formatted("c", "after", newId, newBody, lsn), "oldkey")));
+  }
+
+  private Run ingestEvents(String table, String... options) throws Exception {
+    return run(
+        "ingest %s --from kafka:/%1$s --format debezium --once --interval 1min".formatted(table)
+            + Stream.of(options).map(" "::concat).collect(Collectors.joining()));
+  }
+
+  /** The source gives rows 1 and 2 the keys 11 and 12 in one statement. */
+  private void renumberWithCascade(String table) throws SQLException {
+    first.run(
+        "CREATE TABLE %s (id INT PRIMARY KEY, body INT REFERENCES %1$s ON UPDATE CASCADE ON DELETE CASCADE)"
+            .formatted(table),
+        "INSERT INTO %s VALUES (1, NULL), (2, 1), (3, 2)".formatted(table));
+    produceChangeOfKey(table, 1, "null", 11, "null");
+    produceChangeOfKey(table, 2, 1, 12, 1);
+    produceChangeOfKey(table, 3, 2, 13, 2);
+    produce(
+        table,
+        0,
+        List.of(
+            EVENT.formatted("u", "after", 12, 11, 0), EVENT.formatted("u", "after", 13, 12, 0)));
+  }
+
+  @Test
+  void aTreeMayBeRenumberedJustAfterAnUpdateOfOneOfItsRows() throws Exception {
+    produce("touched", 0, List.of(EVENT.formatted("u", "after", 3, 2, 0)));
+    renumberWithCascade("touched");
+    ingestEvents("touched").succeeded();
+    assertThat(first.rows("TABLE touched")).containsExactlyInAnyOrder("11,null", "12,11", "13,12");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a create is checked without the event that mends it",
+      withExceptions = AssertionError.class)
+  void aDeltaMayEndWithinTheRenumberingOfATree() throws Exception {
+    renumberWithCascade("parted");
+    ingestEvents("parted", "--max-records 4").succeeded();
+    assertThat(first.rows("TABLE parted")).containsExactlyInAnyOrder("11,null", "12,11", "13,12");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each change of key is a statement of its own",
+      withExceptions = AssertionError.class)
+  void aTreeMayBeRenumberedByAStatementThatSetsTheReferencesItself() throws Exception {
+    first.run(
+        "CREATE TABLE manual (id INT PRIMARY KEY, body INT REFERENCES manual ON DELETE CASCADE)",
+        "INSERT INTO manual VALUES (1, NULL), (2, 1)");
+    produceChangeOfKey("manual", 1, "null", 11, "null");
+    produceChangeOfKey("manual", 2, 1, 12, 11);
+    ingestEvents("manual").succeeded();
+    assertThat(first.rows("TABLE manual")).containsExactlyInAnyOrder("11,null", "12,11");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the delete has cascaded before the update comes",
+      withExceptions = AssertionError.class)
+  void aDeleteSparesRowsThatAnEarlierRecordInASlowerPartitionTookAway() throws Exception {
+    first.run(
+        "CREATE TABLE slow (id INT PRIMARY KEY, body INT REFERENCES slow ON DELETE CASCADE)",
+        "INSERT INTO slow VALUES (1, NULL), (2, 1), (3, 2), (4, 3)");
+    long now = System.currentTimeMillis();
+    produce(
+        List.of(
+            new ProducerRecord<>("slow", 0, now, null, EVENT.formatted("d", "before", 2, 1, 2))));
+    ingestEvents("slow").succeeded();
+    produce(
+        List.of(
+            new ProducerRecord<>(
+                "slow", 1, now - 1, null, EVENT.formatted("u", "after", 3, 1, 1))));
+    ingestEvents("slow").succeeded();
+    assertThat(first.rows("TABLE slow")).containsExactlyInAnyOrder("1,null", "3,1", "4,3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the delete has cascaded before the update comes",
+      withExceptions = AssertionError.class)
+  void aDeleteSparesRowsThatAnEarlierRecordOfAnotherTopicTookAway() throws Exception {
+    first.run(
+        "CREATE TABLE rack (id INT PRIMARY KEY, body INT)",
+        "CREATE TABLE crate (id INT PRIMARY KEY, body INT REFERENCES rack ON DELETE CASCADE)",
+        "CREATE TABLE bottle (id INT PRIMARY KEY, body INT REFERENCES crate ON DELETE CASCADE)",
+        "INSERT INTO rack VALUES (1, 0), (2, 0)",
+        "INSERT INTO crate VALUES (3, 1)",
+        "INSERT INTO bottle VALUES (4, 3)");
+    produce("crate", 0, List.of(EVENT.formatted("u", "after", 3, 2, 1)));
+    produce("rack", 0, List.of(EVENT.formatted("d", "before", 1, 0, 2)));
+    ingestEvents("rack").succeeded();
+    ingestEvents("crate").succeeded();
+    assertThat(first.rows("TABLE bottle")).containsExactly("4,3");
+  }
+
+  /** The key of NAME_item includes that of NAME, whose deletes reach a third table. */
+  private void createBills(String name, String items) throws SQLException {
+    String actions = "ON UPDATE CASCADE ON DELETE CASCADE";
+    first.run(
+        "CREATE TABLE %s (id INT PRIMARY KEY, body INT)".formatted(name),
+        "CREATE TABLE %s_item (id INT REFERENCES %1$s %s, body INT, PRIMARY KEY (id, body))"
+            .formatted(name, actions),
+        "CREATE TABLE %s_remark (id INT, body INT, FOREIGN KEY (id, body) REFERENCES %1$s_item %s)"
+            .formatted(name, actions),
+        "INSERT INTO %s VALUES (1, 0), (2, 0), (3, 0)".formatted(name),
+        "INSERT INTO %s_item VALUES %s".formatted(name, items));
+  }
+
+  @Test
+  void ingestStopsWhereAParentsLaterChangeOfKeyHasTakenARowFromUnderItsEvent() throws Exception {
+    createBills("ahead", "(1, 4), (1, 5), (1, 6)");
+    produce("ahead_item", 0, List.of(EVENT.formatted("d", "before", 1, 4, 0)));
+    produceChangeOfKey("ahead_item", 1, 5, 2, 5);
+    produceChangeOfKey("ahead", 1, 0, 7, 0);
+    produceChangeOfKey("ahead_item", 1, 6, 7, 6);
+    ingestEvents("ahead").succeeded();
+    assertThat(ingestEvents("ahead_item").failed()).contains("offset 0", "ON UPDATE CASCADE");
+    first.run("DELETE FROM ahead_item WHERE id = 7 AND body = 4");
+    assertThat(ingestEvents("ahead_item").failed()).contains("offset 1", "ON UPDATE CASCADE");
+    first.run("DELETE FROM ahead_item WHERE id = 7 AND body = 5");
+    ingestEvents("ahead_item").succeeded();
+    assertThat(first.rows("TABLE ahead_item")).containsExactlyInAnyOrder("2,5", "7,6");
+  }
+
+  /** Bill 1 is deleted, 2 becomes 1 and 3 becomes 2. All have an item 4. */
+  @Test
+  void itGoesOnWhereTheRowWasDeletedWithItsParentOrItsOwnEventsHaveCaughtUp() throws Exception {
+    createBills("level", "(1, 4), (2, 4), (3, 4)");
+    produce("level", 0, List.of(EVENT.formatted("d", "before", 1, 0, 0)));
+    produce("level_item", 0, List.of(EVENT.formatted("d", "before", 1, 4, 0)));
+    for (int id = 2; id <= 3; id++) {
+      produceChangeOfKey("level", id, 0, id - 1, 0);
+    }
+    ingestEvents("level").succeeded();
+    ingestEvents("level_item").succeeded();
+    for (int id = 2; id <= 3; id++) {
+      produceChangeOfKey("level_item", id, 4, id - 1, 4);
+    }
+    ingestEvents("level_item").succeeded();
+    produce("level_item", 0, List.of(EVENT.formatted("d", "before", 2, 4, 0)));
+    ingestEvents("level_item").succeeded();
+    assertThat(first.rows("TABLE level_item")).containsExactly("1,4");
+  }
+
   private static ProducerRecord<String, String> half(
       String topic, int partition, long millis, String event, String header) {
     Header other = new RecordHeader("__debezium." + header, new byte[0]);
@@ -501,27 +651,33 @@ class FeedsTest extends OnCluster {
 
   @Test
   @ExpectedToFail(
-      value = "ON UPDATE CASCADE has taken the row from under its delete",
+      value = "ingest stops, as ON UPDATE CASCADE has taken the row from under its delete",
       withExceptions = AssertionError.class)
   void aChildsDeleteHoldsThoughItsParentsLaterChangeOfKeyWasIngestedFirst() throws Exception {
-    String actions = " ON UPDATE CASCADE ON DELETE CASCADE";
+    createBills("bill", "(1, 2)");
+    produce("bill_item", 0, List.of(EVENT.formatted("d", "before", 1, 2, 0)));
+    produceChangeOfKey("bill", 1, 0, 7, 0);
+    ingestEvents("bill").succeeded();
+    ingestEvents("bill_item").succeeded();
+    assertThat(first.rows("TABLE bill_item")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the tables' history shows what became of the row",
+      withExceptions = AssertionError.class)
+  void thatDeleteDoesNotMissItsRowUnnoticedForAUserWhoCannotReadTheParent() throws Exception {
+    createBills("blind", "(1, 2)");
     first.run(
-        "CREATE TABLE bill (id INT PRIMARY KEY, body INT)",
-        "CREATE TABLE item (id INT REFERENCES bill"
-            + actions
-            + ", body INT, PRIMARY KEY (id, body))",
-        "CREATE TABLE remark (id INT, body INT, FOREIGN KEY (id, body) REFERENCES item"
-            + actions
-            + ")",
-        "INSERT INTO bill VALUES (1, 0)",
-        "INSERT INTO item VALUES (1, 2)");
-    produce("item", 0, List.of(EVENT.formatted("d", "before", 1, 2, 1)));
-    produce("bill", 0, List.of(EVENT.formatted("d", "before", 1, 0, 2)), "__debezium.newkey");
-    produce("bill", 0, List.of(EVENT.formatted("c", "after", 7, 0, 2)), "__debezium.oldkey");
-    for (String table : List.of("bill", "item")) {
-      run("ingest %s --from kafka:/%1$s --format debezium --once".formatted(table)).succeeded();
+        "CREATE USER blind PASSWORD 'x'",
+        "GRANT SELECT, INSERT, UPDATE, DELETE ON blind_item TO blind");
+    produce("blind_item", 0, List.of(EVENT.formatted("d", "before", 1, 2, 0)));
+    produceChangeOfKey("blind", 1, 0, 7, 0);
+    ingestEvents("blind").succeeded();
+    Run run = runAs("blind", "ingest blind_item --from kafka:/blind_item --format debezium --once");
+    if (!first.rows("TABLE blind_item").isEmpty()) {
+      assertThat(run.failed()).contains("ON UPDATE CASCADE");
     }
-    assertThat(first.rows("TABLE item")).isEmpty();
   }
 
   @Test

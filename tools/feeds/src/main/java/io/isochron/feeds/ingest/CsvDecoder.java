@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.client.Sql;
 import io.isochron.client.wire.WireConnection.Field;
-import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.SqlState;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -69,7 +67,7 @@ final class CsvDecoder implements Decoder {
    * All lines have the same columns, so only in a table with ties does it matter what each does.
    */
   private Line line(ConsumerRecord<?, ?> record, byte[] csv) {
-    List<String> fields = table.ties() == RowTies.NONE ? List.of() : fields(csv);
+    List<String> fields = table.ties() == RowTies.NONE ? List.of() : CsvFields.texts(csv);
     if (fields.size() != names.size()) {
       return new Line(
           record.partition(), record.offset(), columns, csv, Line.UNREAD_KEY, Line.Effect.ANY);
@@ -89,22 +87,5 @@ final class CsvDecoder implements Decoder {
         };
     return new Line(
         record.partition(), record.offset(), columns, csv, keys.keyHash(record), effect);
-  }
-
-  /** Those of all its lines, unquoted. */
-  private static List<String> fields(byte[] csv) {
-    List<String> fields = new ArrayList<>();
-    ByteSink field = new ByteSink();
-    boolean quoted = false;
-    for (int at = 0; at < csv.length; at++) {
-      quoted ^= csv[at] == '"';
-      if (!quoted && (csv[at] == ',' || csv[at] == '\n')) {
-        fields.add(new String(field.array(), 0, field.size(), UTF_8));
-        field.truncate(0);
-      } else if (csv[at] != '"' || quoted && at > 0 && csv[at - 1] == '"') {
-        field.writeByte(csv[at]);
-      }
-    }
-    return fields;
   }
 }

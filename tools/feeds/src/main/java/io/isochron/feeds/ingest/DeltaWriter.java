@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** Commits lines together with their offsets. One thread at a time. */
 final class DeltaWriter {
   private static final int BLOCK_BYTES = 256 << 10;
-  private static final int KEYS_A_QUERY = 500;
 
   /** A delta holds its table for as long as its statements take. */
   private static final int MOST_STATEMENTS = 1000;
@@ -44,13 +43,20 @@ final class DeltaWriter {
 
   private final GatewayLink link;
   private final TargetTable table;
+  private final Ingest.Format format;
   private final Position position;
   private final List<Offsets> offsets;
   private final Consumer<String> progress;
 
-  DeltaWriter(GatewayLink link, TargetTable table, Position position, Consumer<String> progress) {
+  DeltaWriter(
+      GatewayLink link,
+      TargetTable table,
+      Ingest.Format format,
+      Position position,
+      Consumer<String> progress) {
     this.link = link;
     this.table = table;
+    this.format = format;
     this.position = position;
     this.progress = progress;
     offsets = position.series(Position.Fact.OFFSETS);
@@ -73,7 +79,7 @@ final class DeltaWriter {
           last.followedBy(
               numbers.subList(last.firstPartition(), last.firstPartition() + last.next().size()));
       if (!next.next().equals(last.next())) {
-        Outcome outcome = commit(next, List.of(), _ -> {});
+        Outcome outcome = commit(next, List.of(), KeyMoves.Setting.KEY, _ -> {});
         if (!(outcome instanceof Outcome.Saved)) {
           return outcome;
         }
@@ -86,16 +92,31 @@ final class DeltaWriter {
   Outcome write(List<Line> lines) throws SQLException {
     for (List<Line> turn :
         SeriesOrder.turns(lines, offsets.size(), !table.key().isEmpty(), table.movesKeys())) {
-      Outcome outcome = write(Offsets.seriesOf(turn.getFirst()), turn);
-      if (!(outcome instanceof Outcome.Saved)) {
-        return outcome;
+      for (List<Line> part : parts(turn)) {
+        Outcome outcome = write(Offsets.seriesOf(part.getFirst()), part);
+        if (!(outcome instanceof Outcome.Saved)) {
+          return outcome;
+        }
       }
     }
     return new Outcome.Saved();
   }
 
-  /** Not every refusal names a line, so refused lines are written in halves until one is left. */
+  /** {@link CascadedKeys} tells by its delta whether a child's row was moved or deleted. */
+  private List<List<Line>> parts(List<Line> lines) throws SQLException {
+    List<List<Line>> parts = KeyMoves.apartFromDeletes(lines);
+    return parts.size() > 1 && link.retrying(it -> CascadedKeys.comeFrom(it, table.sqlName()))
+        ? parts
+        : List.of(lines);
+  }
+
   private Outcome write(int series, List<Line> lines) throws SQLException {
+    return write(series, lines, KeyMoves.Setting.KEY);
+  }
+
+  /** Not every refusal names a line, so refused lines are written in halves until one is left. */
+  private Outcome write(int series, List<Line> lines, KeyMoves.Setting setting)
+      throws SQLException {
     if (lines.isEmpty()) {
       return new Outcome.Saved();
     }
@@ -105,7 +126,7 @@ final class DeltaWriter {
       return writeInHalves(series, lines);
     }
     try {
-      Outcome outcome = commit(next, runs, progress);
+      Outcome outcome = commit(next, runs, setting, progress);
       if (outcome instanceof Outcome.Saved) {
         offsets.set(series, next);
       }
@@ -122,6 +143,9 @@ final class DeltaWriter {
       }
       if (lines.size() == 1) {
         Line line = lines.getFirst();
+        if (line.keyChange() instanceof KeyChange.Move && setting == KeyMoves.Setting.KEY) {
+          return write(series, lines, KeyMoves.Setting.ROW);
+        }
         String column = e.column().isEmpty() ? "" : "column \"" + e.column() + "\": ";
         return new Outcome.Refused(
             new BadRecord(line.partition(), line.offset(), state, column + Sql.message(e)));
@@ -153,10 +177,11 @@ final class DeltaWriter {
         : first;
   }
 
-  private Outcome commit(Offsets next, List<List<Line>> runs, Consumer<String> told)
+  private Outcome commit(
+      Offsets next, List<List<Line>> runs, KeyMoves.Setting setting, Consumer<String> told)
       throws SQLException {
     try {
-      return link.retrying(connection -> commit(connection, next, runs, told));
+      return link.retrying(connection -> commit(connection, next, runs, setting, told));
     } catch (ServerError e) {
       if (ServerError.is(e, SqlState.UNIQUE_VIOLATION)
           && !link.retrying(it -> Offsets.ofLabel(it, "delta", next.label())).isEmpty()) {
@@ -167,7 +192,11 @@ final class DeltaWriter {
   }
 
   private Outcome commit(
-      WireConnection connection, Offsets next, List<List<Line>> runs, Consumer<String> told)
+      WireConnection connection,
+      Offsets next,
+      List<List<Line>> runs,
+      KeyMoves.Setting setting,
+      Consumer<String> told)
       throws SQLException {
     connection.run(
         "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '1min'; SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL own_changes = 'visible'; SET LOCAL label = %s; SET LOCAL fingerprint = %s; LOCK TABLE %s"
@@ -181,9 +210,15 @@ final class DeltaWriter {
       connection.run("ROLLBACK");
       return new Outcome.Overtaken();
     }
+    if (format == Ingest.Format.DEBEZIUM
+        && CascadedKeys.areMissedBy(
+            connection, table, runs.stream().flatMap(List::stream).toList())) {
+      connection.run("ROLLBACK");
+      return new Outcome.Refused(unfit(runs.getFirst().getFirst(), CascadedKeys.REFUSAL));
+    }
     for (List<Line> run : runs) {
       if (run.getFirst().keyChange() instanceof KeyChange.Move move) {
-        connection.run(KeyMoves.update(table, move));
+        connection.run(KeyMoves.update(table, move, setting));
       }
       BadRecord bad = unfitAmong(connection, run);
       if (bad != null) {
@@ -210,10 +245,7 @@ final class DeltaWriter {
         return unfit(move.create(), lacking.refusal(Unlogged.COMPACTED));
       }
     }
-    if (isMoved(first)
-        && !connection
-            .run("SELECT 1" + table.rowsOf(List.of(requireNonNull(first.keyChange()).key())))
-            .isEmpty()) {
+    if (isMoved(first) && table.has(connection, requireNonNull(first.keyChange()).key())) {
       return unfit(
           first,
           "it changes a row's key, but its create is not at hand or the new key is taken, and a delete would set off ON DELETE; give the row its new key yourself, or if a row has that already, point the referring rows at it and delete the old one");
@@ -252,7 +284,7 @@ final class DeltaWriter {
 
   private boolean hasRowsOf(WireConnection connection, List<Line> partial) throws SQLException {
     Stream<String> all = partial.stream().map(it -> requireNonNull(it.unlogged()).key()).distinct();
-    for (List<String> keys : all.gather(Gatherers.windowFixed(KEYS_A_QUERY)).toList()) {
+    for (List<String> keys : all.gather(Gatherers.windowFixed(TargetTable.KEYS_A_QUERY)).toList()) {
       if (Long.parseLong(connection.run("SELECT count(*)" + table.rowsOf(keys)).getFirst())
           < keys.size()) {
         return false;

@@ -107,7 +107,7 @@ public final class Ingester {
             position.of(Fact.DOUBTS),
             () -> ingest.format() == Ingest.Format.DEBEZIUM && admin.mayBeCompacted(),
             reader::latest);
-    DeltaWriter writer = new DeltaWriter(link, table, position, progress);
+    DeltaWriter writer = new DeltaWriter(link, table, ingest.format(), position, progress);
     LineWriter rows =
         table.movesKeys() && ingest.format() == Ingest.Format.DEBEZIUM
             ? new KeyMoves(writer, ingest.mostRecords(), MOST_BYTES)

@@ -2,6 +2,8 @@ package io.isochron.feeds.ingest;
 
 import static java.util.Objects.requireNonNull;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Half of a change of key, which Debezium sends as a delete and a create, in any two partitions.
  */
@@ -12,8 +14,16 @@ sealed interface KeyChange {
   /** The new one in a create, and otherwise the old. */
   String key();
 
-  /** The delete, with its row's key as {@link LineBuilder#keyValues} gives it. */
-  record From(String id, String key) implements KeyChange {}
+  /**
+   * The delete, with its row's key as {@link LineBuilder#keyValues} gives it.
+   *
+   * @param newKey null unless {@link KeyChanges} has the create at hand
+   */
+  record From(String id, String key, @Nullable String newKey) implements KeyChange {
+    From(String id, String key) {
+      this(id, key, null);
+    }
+  }
 
   /** The create, with the new key. */
   record To(String id, String key) implements KeyChange {}

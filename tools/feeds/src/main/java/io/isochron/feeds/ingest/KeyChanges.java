@@ -125,6 +125,10 @@ final class KeyChanges implements LineWriter {
           if (old.length > 0) {
             release(from.id(), old);
           }
+          if (create != null) {
+            String newKey = requireNonNull(create.keyChange()).key();
+            line = line.as(new KeyChange.From(from.id(), from.key(), newKey), line.unlogged());
+          }
         } else if (line.keyChange() instanceof KeyChange.To to && line.unlogged() != null) {
           byte[] old = values.remove(to.id());
           if (old == null) {

@@ -83,6 +83,9 @@ final class KeyMoves implements LineWriter {
     List<Line> sorted = new ArrayList<>();
     List<Line> upserts = new ArrayList<>();
     Set<Long> upserted = new HashSet<>();
+    // How many of the upserts came before the first move among them, and where that is.
+    int passed = 0;
+    int firstMove = -1;
     Set<Line> early = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Line line : lines) {
       if (!line.hasRow() || early.contains(line)) {
@@ -90,15 +93,26 @@ final class KeyMoves implements LineWriter {
       }
       KeyChange.Move move = line.keyChange() instanceof KeyChange.Move it ? it : null;
       boolean deletes = line.effect() == Line.Effect.DELETE;
-      if (move == null
-          ? deletes
-          : Stream.of(move.delete().rowHash(), move.create().rowHash(), Line.ANY_KEY)
-              .anyMatch(upserted::contains)) {
+      if (move != null && passed > 0 && follows(move, upserted)) {
+        // They go back to their places, so that the creates can go on waiting for their mends.
+        sorted.addAll(firstMove, upserts.subList(0, passed));
+        upserts.subList(0, passed).clear();
+        passed = 0;
+        upserted.clear();
+        upserts.forEach(it -> upserted.add(it.rowHash()));
+      }
+      if (move == null ? deletes : follows(move, upserted)) {
         sorted.addAll(upserts);
         upserts.clear();
         upserted.clear();
+        passed = 0;
+        firstMove = -1;
       }
       if (move != null) {
+        if (firstMove < 0) {
+          passed = upserts.size();
+          firstMove = sorted.size();
+        }
         sorted.add(move.delete().as(move, null));
         early.add(move.delete());
       } else if (deletes) {
@@ -113,13 +127,59 @@ final class KeyMoves implements LineWriter {
     return sorted;
   }
 
+  private static boolean follows(KeyChange.Move move, Set<Long> upserted) {
+    return Stream.of(move.delete().rowHash(), move.create().rowHash(), Line.ANY_KEY)
+        .anyMatch(upserted::contains);
+  }
+
+  /** Cuts lines so that no part has both a move and a row's delete. */
+  static List<List<Line>> apartFromDeletes(List<Line> lines) {
+    List<List<Line>> parts = new ArrayList<>();
+    int from = 0;
+    boolean hasMove = false;
+    boolean hasDelete = false;
+    for (int at = 0; at < lines.size(); at++) {
+      Line line = lines.get(at);
+      boolean moves = line.keyChange() instanceof KeyChange.Move;
+      boolean deletes = line.keyChange() == null && line.effect() == Line.Effect.DELETE;
+      if (moves && hasDelete || deletes && hasMove) {
+        parts.add(lines.subList(from, at));
+        from = at;
+        hasMove = false;
+        hasDelete = false;
+      }
+      hasMove |= moves;
+      hasDelete |= deletes;
+    }
+    parts.add(lines.subList(from, lines.size()));
+    return parts;
+  }
+
+  /** What a move's update sets. */
+  enum Setting {
+    /** The create's other values may hold only together with later lines. */
+    KEY,
+    /** All that the create has, for where a constraint ties the key to another column. */
+    ROW
+  }
+
   /** Gives a row its new key, unless another has that. The move's delete then finds no row. */
-  static String update(TargetTable table, KeyChange.Move move) {
-    return "UPDATE %s SET (%s) = ROW%s WHERE (%2$s) = %s AND NOT EXISTS (SELECT 1%s)"
+  static String update(TargetTable table, KeyChange.Move move, Setting setting) {
+    String key = Sql.identifiers(table.key());
+    String columns = key;
+    String values = move.newKey();
+    if (setting == Setting.ROW) {
+      String listed = move.create().columns();
+      List<String> literals = CsvFields.literals(move.create().csv());
+      columns = listed.substring(0, listed.length() - LineBuilder.OPERATION.length());
+      values = "(" + String.join(", ", literals.subList(0, literals.size() - 1)) + ")";
+    }
+    return "UPDATE %s SET (%s) = ROW%s WHERE (%s) = %s AND NOT EXISTS (SELECT 1%s)"
         .formatted(
             table.sqlName(),
-            Sql.identifiers(table.key()),
-            move.newKey(),
+            columns,
+            values,
+            key,
             move.key(),
             table.rowsOf(List.of(move.newKey())));
   }

@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 /** Makes a {@link Line} from values in PostgreSQL's spelling, which may come in any order. */
 final class LineBuilder {
   static final int IGNORED = -1;
+
+  /** What ends the columns of a line, if its table has a key. */
+  static final String OPERATION = ", sys_op";
+
   private static final long HASH_SEED = 0x9E3779B97F4A7C15L;
 
   /** The kinds whose equal values are stored alike. */
@@ -273,7 +277,7 @@ final class LineBuilder {
     if (list == null) {
       list =
           Sql.identifiers(given.stream().mapToObj(it -> field(it).name()).toList())
-              + (hasKey() ? ", sys_op" : "");
+              + (hasKey() ? OPERATION : "");
       lists.put((BitSet) given.clone(), list);
     }
     return list;

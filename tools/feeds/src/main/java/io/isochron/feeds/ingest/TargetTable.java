@@ -5,6 +5,8 @@ import io.isochron.client.wire.WireConnection;
 import io.isochron.client.wire.WireConnection.Field;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The table that takes the records.
@@ -22,6 +24,8 @@ record TargetTable(
     List<String> numbered,
     RowTies ties,
     boolean movesKeys) {
+  static final int KEYS_A_QUERY = 500;
+
   static TargetTable describe(WireConnection connection, String sqlName) throws SQLException {
     RowTies ties = RowTies.of(connection, sqlName);
     return new TargetTable(
@@ -52,11 +56,37 @@ record TargetTable(
 
   /** The end of a query for some keys, as {@link LineBuilder#keyValues} gives them. */
   String rowsOf(List<String> keys) {
+    return among(sqlName, keys);
+  }
+
+  /** As {@link #rowsOf}, over all of the history that is kept. */
+  String versionsOf(List<String> keys) {
+    return among(sqlName + " FOR SYSTEM_TIME ALL", keys);
+  }
+
+  private String among(String rows, List<String> keys) {
     return " FROM %s WHERE (%s) IN (%s)"
-        .formatted(sqlName, Sql.identifiers(key), String.join(", ", keys));
+        .formatted(rows, Sql.identifiers(key), String.join(", ", keys));
+  }
+
+  boolean has(WireConnection connection, String keyValues) throws SQLException {
+    return !connection.run("SELECT 1" + rowsOf(List.of(keyValues))).isEmpty();
+  }
+
+  /** As a row in SQL, for a line of {@link LineBuilder}'s. */
+  String keyOfDelete(Line delete) {
+    List<String> values = CsvFields.literals(delete.csv());
+    return IntStream.range(0, columns.size())
+        .filter(it -> key.contains(columns.get(it).name()))
+        .mapToObj(values::get)
+        .collect(Collectors.joining(", ", "(", ")"));
   }
 
   boolean isReadable(WireConnection connection) throws SQLException {
+    return isReadable(connection, sqlName);
+  }
+
+  static boolean isReadable(WireConnection connection, String sqlName) throws SQLException {
     return connection
         .run("SELECT has_table_privilege(" + Sql.literal(sqlName) + ", 'SELECT')")
         .getFirst()

@@ -135,4 +135,10 @@ class DecodersTest {
       return requireNonNull(values.read(parser, element.array(), null));
     }
   }
+
+  @Test
+  void aLinesFieldsBecomeLiterals() {
+    assertThat(CsvFields.literals("1,,\"\",it's,\"a,\n\"\"b\"\"\",\n".getBytes(UTF_8)))
+        .containsExactly("'1'", "NULL", "''", "'it''s'", "'a,\n\"b\"'", "NULL");
+  }
 }

@@ -162,6 +162,33 @@ class MoveOrderTest {
         .containsExactly(move, other, create);
   }
 
+  private Line move(String id, int key, int newKey) {
+    Line delete = delete(0, id, key);
+    return delete.as(new KeyChange.Move(delete, create(0, id, newKey)), null);
+  }
+
+  private static Line createOf(Line move) {
+    return ((KeyChange.Move) requireNonNull(move.keyChange())).create();
+  }
+
+  @Test
+  void anEarlierUpdateOfAMovedRowDoesNotPartTheCreates() {
+    Line update = line(0, 2, "?", Line.Effect.UPSERT, null);
+    Line one = move("a", 1, 11);
+    Line two = move("b", 2, 12);
+    assertThat(KeyMoves.movesFirst(List.of(update, one, createOf(one), two, createOf(two))))
+        .containsExactly(update, one, two, createOf(one), createOf(two));
+  }
+
+  @Test
+  void movesAndDeletesCanBeKeptApart() {
+    Line gone = line(0, 1, "?", Line.Effect.DELETE, null);
+    Line move = move("a", 2, 1);
+    Line later = line(0, 3, "?", Line.Effect.DELETE, null);
+    assertThat(KeyMoves.apartFromDeletes(List.of(gone, move, createOf(move), later)))
+        .containsExactly(List.of(gone), List.of(move, createOf(move)), List.of(later));
+  }
+
   private static Line unhashed(int key, Line.Effect effect) {
     return new Line(0, key, "id", Bytes.EMPTY, Line.UNREAD_KEY, effect)
         .underRecordKey(new byte[] {(byte) key});
