@@ -9,5 +9,5 @@
 **Left.** The create still gets 23503 if it cannot share a statement with the event that mends it: in a table with a unique constraint, if either lacks large values, if the source changed over 1,000 keys at once, or if a delta ends between them.
 A move is also refused if a constraint ties the key to another row, as `NO ACTION` does, that the source changed with it. Nothing is lost.
 
-**Tests.** `FeedsTest.oneStatementOfTheSourceMayChangeTheKeysOfARowAndItsParent` and `aTreeMayBeRenumberedJustAfterAnUpdateOfOneOfItsRows`.
-`aDeltaMayEndWithinTheRenumberingOfATree` and `aTreeMayBeRenumberedByAStatementThatSetsTheReferencesItself` are expected to fail.
+**Tests.** `FeedsTest.oneStatementOfTheSourceMayChangeTheKeysOfARowAndItsParent`, and `MoveOrderTest.anEarlierUpdateOfAMovedRowDoesNotPartTheCreates`.
+`FeedsTest.aDeltaMayEndWithinTheRenumberingOfATree` and `aTreeMayBeRenumberedByAStatementThatSetsTheReferencesItself` are expected to fail.
