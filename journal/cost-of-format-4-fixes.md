@@ -11,15 +11,15 @@
 Deltas took 6 to 23% longer in each pair. The ranges overlap, and the machine was uneven: its host took processor time in the first pair, and in the third the last four deltas of both were slow.
 The cause was not looked for.
 
-The same comparison of a later commit, on a steadier machine:
+The same comparison of two later commits:
 
-| | e2aff47f | 509ad0b7 |
-| --- | --- | --- |
-| Seconds for a GB | 1.97, 1.57, 1.82 | 1.87, 1.72, 1.77 |
-| Worst delta, s | 2.54, 1.78, 2.24 | 2.28, 2.30, 2.42 |
-| Worst read p99 within a delta, ms | 3.4, 3.0, 5.9 | 3.3, 2.8, 2.7 |
+| | e2aff47f | 509ad0b7 | e2aff47f again | 529ac6aa |
+| --- | --- | --- | --- | --- |
+| Seconds for a GB | 1.97, 1.57, 1.82 | 1.87, 1.72, 1.77 | 2.07, 2.21, 1.74 | 2.33, 2.00, 2.36 |
+| Worst delta, s | 2.54, 1.78, 2.24 | 2.28, 2.30, 2.42 | 2.73, 3.21, 2.23 | 2.97, 2.51, 3.25 |
+| Worst read p99 within a delta, ms | 3.4, 3.0, 5.9 | 3.3, 2.8, 2.7 | 3.1, 3.3, 4.0 | 2.6, 3.3, 3.0 |
 
-Every answer was right. Any cost is smaller than the difference between two runs.
+Every answer was right. The median of 529ac6aa is 13% above that of the runs beside it, but the ranges overlap, and one commit's own runs differ by more than that.
 
 ## Archiving
 
