@@ -6,9 +6,10 @@ Model testers and reviewers found these in e2aff47f, or in the fixes that follow
 
 [The table of open limits](catalog-limits.md#open-with-a-test-that-is-expected-to-fail) has five faults, with what was tried. These fixes have left a part:
 
-- [Spares and old disks](bugs/old-disk-hides-seated-spares.md), where two disks are old.
-- [A default's `currval`](bugs/currval-default-of-another-row.md), where the statement names the drawn column.
-- [A late request to a stage](bugs/late-settlement-spoils-a-stage.md), after its node has restarted.
+- [`currval` beside a number that is drawn elsewhere](bugs/currval-beside-a-named-column.md).
+- [A `regclass` string in a check or a default](bugs/default-follows-name-in-currval.md).
+- [A child's delete after its parent's change of key](bugs/moved-key-revives-deleted-child.md), [records that arrive late](bugs/tied-events-cascade-into-kept-rows.md), and [a renumbered tree](bugs/renumbered-tree-stops-ingest.md), in `ingest`.
+- [A write that is resumed while its commit stages merged rows](bugs/resumed-commit-fails-after-settlement.md).
 
 ## Not reached
 
@@ -16,11 +17,27 @@ The rest of [the known issues](../README.md#known-issues), and [the leads that a
 
 ## What was checked
 
-At 4cb9f71b, a model tester recorded clients' requests for 15 minutes with seed 90317: 11,568 commits and 382,615 reads, under 34 faults that included wrong clocks, full disks, a leader's cut link and storms. The record held every rule.
-The same tester then lost data with three faults that it had chosen by reading the code. Those are below.
+Clients' requests were recorded three times for 15 minutes, under faults that included wrong clocks, full disks, a leader's cut link and storms.
 
-Of the 202 scripts from earlier outside tests, 190 passed at that commit, at a load average of up to 400. Eleven more passed on later commits and a calmer machine; two of those did so only without options that restrict the JVM.
-The last expects four of five members to start, which is [off by default](bugs/four-of-five-loses-a-delta.md).
+| Commit | Seed | Commits | Faults | Result |
+| --- | --- | --- | --- | --- |
+| 4cb9f71b | 90317 | 11,568 | 34 | Every rule held |
+| 6272b5bc | 418277 | 3,554 | 26 | No loss or wrong answer. Reads stalled once for 3.5 s, at a load average of 430, and the checker did not know one 55P03 that is allowed |
+| 529ac6aa | 640911 | 24,651 | 60 | 50 of 51 rules held |
+
+In the last, one of 236 reads within a write lacked a row. Another client had committed it just after that transaction began, and before the transaction added a column to that table.
+The checker expects the latest rows there. Replayed by hand, the row is missing under snapshot isolation, as it should be, and is there under `READ COMMITTED`. The record does not say which level that transaction had, so this explains the result without proving it.
+Only `ingest` has changed since.
+
+At 529ac6aa, 1,000 new seeds of `ReshapingTest` from 7310000 were clean, as were the 91 cases from earlier outside tests. Of their 202 scripts, 143 ran, and 138 passed at once:
+
+| The others | |
+| --- | --- |
+| Three | Passed on a second run with less load, and without options that restrict the JVM |
+| One | Expects a refusal or a length of 1000012, and got 1000006, which is the right answer |
+| One | Expects four of five members to start, which is [off by default](bugs/four-of-five-loses-a-delta.md) |
+
+The other 59, mostly of feeds, standbys and real servers, last ran on earlier commits.
 
 ## Fixed
 
@@ -37,6 +54,8 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [A catalog that format 3 had damaged stayed partly damaged](bugs/upgrade-leaves-generations-apart.md)
 - [A change of key at Debezium's source deleted rows by `ON DELETE CASCADE`](bugs/debezium-key-change-cascades.md)
 - [A change of key at Debezium's source lost the row's large values](bugs/debezium-key-change.md)
+- [A change of key that spanned two deltas stopped `ingest`](bugs/key-change-across-deltas-stops-ingest.md)
+- [A change of key was checked beside the row's old values](bugs/moved-key-checked-with-old-values.md)
 - [A change of some columns from before `write_id()` was not merged with a part's](bugs/part-not-merged-with-earlier-change.md)
 - [A change of type broke pg_indexes for everyone](bugs/retype-breaks-partial-index.md)
 - [A check kept an old copy of its enum](bugs/check-keeps-stale-enum.md)
@@ -44,6 +63,7 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [A column that was added before a copy was built never showed in the server's view](bugs/server-view-lacks-added-column.md)
 - [A commit that was saved got 57P01](bugs/a-saved-commit-got-57P01.md)
 - [A commit was shown while it was in one zone only](bugs/commit-shown-in-one-zone.md)
+- [A connection read on after it had lost its advisory lock](bugs/lost-lock-still-reads.md)
 - [A connection that had lost its role could change consumers](bugs/lost-role-moves-consumers.md)
 - [A connection's inbox could be read off its event loop](bugs/inbox-read-off-its-loop.md)
 - [A cursor WITH HOLD outlived a REVOKE](bugs/held-cursor-outlives-revoke.md)
@@ -57,6 +77,7 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [A drop destroyed a table that its transaction never read](bugs/drop-takes-other-schemas-table.md)
 - [A drop hid a REVOKE from a held cursor](bugs/drop-hides-revoke-from-held-cursor.md)
 - [A dropped column's constraints refused a change of type](bugs/dropped-columns-constraint-refuses-using.md)
+- [A dump lost a view that groups by a primary key](bugs/dump-has-view-before-its-key.md)
 - [A dumped definition lost its time zone](bugs/dumped-times-lose-their-zone.md)
 - [A faulty copy's answers were served for a minute after it had gone](bugs/cached-answer-outlives-its-copy.md)
 - [A floor at a table's first delta ended the stream](bugs/retention-passes-reader-at-new-table.md)
@@ -67,6 +88,7 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [A held cursor finished its batch after a revoke](bugs/held-cursor-finishes-batch.md)
 - [A held cursor outlived a REVOKE in the transaction that dropped its view](bugs/revoke-beside-drop-spares-held-cursor.md)
 - [A hundred invoices got two numbers between them](bugs/correlated-subquery-shares-a-number.md)
+- [A key shared its name with a relation that had just committed](bugs/key-name-taken-before-its-entry.md)
 - [A key that a write changed twice got the wrong defaults](bugs/repeated-keys-get-wrong-defaults.md)
 - [A key's USING ran twice](bugs/key-using-runs-twice.md)
 - [A later error undid DISCARD ALL](bugs/error-undoes-discard-all.md)
@@ -75,14 +97,17 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [A list of keys held all its long rows at once](bugs/list-of-keys-fills-a-heap.md)
 - [A lone `DELETE` of a parent retried for 30 s](bugs/parent-delete-spins.md)
 - [A lookup need not have heard of a new view, tag, type or sequence](bugs/reads-as-omits-definitions.md)
+- [A lost cold file stranded a standby, even once it was truncated](bugs/lost-cold-file-strands-standby.md)
 - [A member could count its own vote after giving it to another](bugs/vote-given-twice-in-a-term.md)
 - [A member could not change its role's type](bugs/member-cannot-alter-groups-type.md)
 - [A name meant two tables at one delta](bugs/one-name-two-tables.md)
 - [A node that started took a snapshot's delta in a real server for its own](bugs/starting-node-takes-snapshots-delta.md)
 - [A numeric default kept its old type's rounding](bugs/default-stays-rounded.md)
+- [A parent's rebuild ran its children's deferred checks at once](bugs/parents-rebuild-runs-deferred-checks.md)
 - [A part was lost to an earlier TRUNCATE](bugs/part-lost-to-earlier-delete.md)
 - [A part's change was lost to a statement from before `write_id()`](bugs/part-lost-to-earlier-statement.md)
 - [A planned promotion left no site that took writes](bugs/promotion-leaves-no-writable-site.md)
+- [A primary key could take its own table's name](bugs/key-named-as-its-table.md)
 - [A purge destroyed an earlier table of the name](bugs/purge-takes-earlier-namesake.md)
 - [A purge on the primary failed a backup of its standby](bugs/purge-fails-backup-of-standby.md)
 - [A query got 0A000 if its table was altered between its Parse and its Execute](bugs/query-refused-after-its-description.md)
@@ -121,8 +146,10 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [A standby that started again kept its former cold files](bugs/restarted-standby-keeps-cold-files.md)
 - [A standby that was promoted far behind had a sequence behind its rows](bugs/lagging-standby-sequence-behind-rows.md)
 - [A standby whose command had not ended well never started again by itself](bugs/unfinished-standby-has-no-watcher.md)
+- [A standby whose secret was changed left its consumer on the primary](bugs/new-secret-leaves-a-consumer.md)
 - [A standby whose watcher was interrupted kept purged rows](bugs/interrupted-watcher-keeps-purged-rows.md)
 - [A standby's watcher replaced the last copy of the data](bugs/watcher-deletes-last-snapshot.md)
+- [A standby's watcher that was stopped left its tag on the primary](bugs/stopped-watcher-leaves-its-tag.md)
 - [A statement that ran again made a sequence's numbers go back](bugs/rerun-sets-sequence-back.md)
 - [A statement that waited behind a rebuild heard that its table was dropped](bugs/queued-restore-hears-table-dropped.md)
 - [A table made from a query rounded what was later written to it](bugs/created-as-rounds-later-values.md)
@@ -132,9 +159,13 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [A temporary table failed a restore, or kept a backup from resuming](bugs/temporary-table-disturbs-backup.md)
 - [A test's ClickHouse waited on its standard input](bugs/embedded-clickhouse-waits-on-its-input.md)
 - [A transaction that rebuilt a table overwrote updates that it never saw](bugs/rebuild-loses-update.md)
+- [A view and an index that were made at the same moment shared a name](bugs/view-and-index-share-a-name.md)
+- [A view could name a missing sequence, and its column be altered](bugs/views-let-mistakes-through.md)
 - [A view of a retyped column could not read earlier deltas](bugs/view-of-retyped-column-refuses-tags.md)
 - [A view of an old delta blocked rebuilds for good](bugs/view-names-vanished-rebuild.md)
 - [A view outlived a type that it names](bugs/view-loses-its-type.md)
+- [A view that named an enum's label could not be read at deltas from before that label](bugs/view-refuses-newer-label.md)
+- [A view that read a sequence followed its name](bugs/view-follows-name-of-sequence-in-from.md)
 - [A view that was made again, or committed late, changed a tagged run](bugs/recreated-view-changes-tagged-run.md)
 - [A view took its reader's sequence, in some spellings](bugs/sequence-spelling-follows-reader.md)
 - [A view under a renamed table's old name hid the table's history](bugs/view-of-old-name-hides-history.md)
@@ -142,9 +173,11 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [A view's `'t'::regclass` followed the name, and not the table](bugs/regclass-in-view-follows-name.md)
 - [A view's dumped text meant other columns](bugs/dumped-view-means-another-column.md)
 - [A view's nextval took the sequence on its reader's path](bugs/view-takes-readers-sequence.md)
+- [A view's spelt-out `*` was ambiguous](bugs/spelt-star-is-ambiguous.md)
 - [A volatile key was drawn again for the output](bugs/volatile-key-drawn-again.md)
 - [A write that waited behind a swap of names lost an update](bugs/queued-write-locks-renamed-table.md)
 - [A write under SET ROLE committed after its user had lost the role](bugs/write-commits-after-role-is-lost.md)
+- [A write's former connection was told to run it again after it had committed](bugs/former-connection-told-nothing-saved.md)
 - [Actions and checks followed rows that their statement had replaced](bugs/superseded-rows-count.md)
 - [Adding a serial column failed on a row that a NOT VALID check tolerates](bugs/added-serial-tests-old-rows.md)
 - [Adding partitions to a topic put a key's changes out of order](bugs/added-partitions-reorder-a-key.md)
@@ -162,7 +195,9 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [An incremental backup succeeded on a chain that could not be restored](bugs/increment-follows-damage.md)
 - [An interrupted `standby` left a folder that nothing owned](bugs/unfinished-standby-becomes-primary.md)
 - [An old log's truncation replayed to another state](bugs/old-truncation-replayed-by-new-rule.md)
+- [An old primary that returned after a failover kept history that its successor had deleted](bugs/returned-primary-keeps-history.md)
 - [An older view with an array of `nullif` could not be read](bugs/old-view-of-nullif-array.md)
+- [An open reader was told that a view's table did not exist](bugs/open-reader-hears-views-table-is-missing.md)
 - [An outvoted copy went on serving if one call failed](bugs/fence-is-not-repeated.md)
 - [An undone statement still failed the `COMMIT`](bugs/undone-check-fails-commit.md)
 - [An unexpected last cell made `load --no-header` delete rows](bugs/load-extra-cell-deletes.md)
@@ -179,6 +214,7 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [ClickHouse's key columns were never checked, and Tarantool showed a key's raw bytes](bugs/servers-key-columns.md)
 - [DISCARD ALL left temporary things for two seconds](bugs/discard-all-leaves-temporary-view.md)
 - [DISCARD SEQUENCES did nothing](bugs/discard-sequences-does-nothing.md)
+- [Damage to the last record of the catalog's log could pass for a torn write](bugs/lengthened-record-passes-for-torn.md)
 - [Default privileges outlived their schema](bugs/default-privileges-outlive-schema.md)
 - [Dropping a primary key broke a view that groups by it](bugs/dropped-key-breaks-grouped-view.md)
 - [Dropping a schema opened its history](bugs/dropped-schema-opens-history.md)
@@ -206,6 +242,7 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [One member's full stack passed for a refusal](bugs/full-stack-passed-for-a-refusal.md)
 - [One new label of an enum stopped a standby for good](bugs/large-definition-stops-standby.md)
 - [One old disk hid that two spares had taken votes](bugs/old-disk-hides-seated-spares.md)
+- [One real server that was gone kept a former cluster's rows in the others](bugs/lost-server-keeps-rows-in-others.md)
 - [Over 64 partitions, `ingest` let a key's older record win](bugs/ingest-reorders-across-series.md)
 - [Over a slow link, one large delta stopped a standby](bugs/slow-link-stops-standby.md)
 - [PREPARE did not find an enum among its declared types](bugs/prepare-misses-enum.md)
@@ -227,6 +264,7 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [Renaming a key column sent rows' later events to other partitions](bugs/follow-key-rename.md)
 - [Replacing a view took it from its role](bugs/replace-takes-view-from-group.md)
 - [Reverting a migration that had moved values left them nowhere](bugs/revert-of-a-move-blanks-values.md)
+- [Rows that an interrupted COMMIT had merged hid a later part's values](bugs/merged-rows-hide-a-late-part.md)
 - [SET CONSTRAINTS ignored the schema](bugs/set-constraints-ignores-schema.md)
 - [SET SESSION AUTHORIZATION DEFAULT kept the role](bugs/pool-reset-keeps-role.md)
 - [Sequences gave numbers out twice after a restore or a failover](bugs/sequence-repeats-after-restore-or-failover.md)
@@ -249,6 +287,8 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [Two commands could open a write on a standby](bugs/standby-opens-write.md)
 - [Two faults of rights on sequences](bugs/two-faults-of-rights-on-sequences.md)
 - [Two histories had one lineage, and engines disagreed after a recovery](bugs/two-histories-one-lineage.md)
+- [Two of `ingest`'s deletes could cascade to rows that the source kept](bugs/ingest-deletes-out-of-turn.md)
+- [Two old disks hid that spares had taken votes](bugs/two-old-disks-hide-seated-spares.md)
 - [Two relations could have one name](bugs/relation-takes-an-indexs-name.md)
 - [Two rules answered differently from the last release at version 3](bugs/refusals-changed-at-version-3.md)
 - [Two views kept one id on a standby that took over during an upgrade](bugs/promoted-standby-keeps-shared-view-id.md)
@@ -262,15 +302,21 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [`DROP INDEX` dropped the index of a later schema](bugs/drop-index-skips-a-keys-index.md)
 - [`DROP` mishandled a repeated name, and one of another kind](bugs/drop-of-repeated-or-other-name.md)
 - [`EXECUTE` cast arguments of the wrong type](bugs/execute-casts-any-argument.md)
+- [`GRANT` reached another table than its transaction had read](bugs/grant-reaches-a-namesake.md)
 - [`IF NOT EXISTS` skipped a step that an open transaction made needed](bugs/skipped-step-ignores-open-definition.md)
+- [`RESTORE` drew new tokens for rows that nobody had touched](bugs/restore-redraws-added-column.md)
+- [`RESTORE` past a new key gave an old row's values to a later row](bugs/restore-pairs-a-newer-row.md)
+- [`RESTORE` past a new primary key gave every row a new number](bugs/restore-renumbers-a-newer-key.md)
 - [`RESTORE` past a rebuild changed rows that nobody had touched](bugs/restore-past-rebuild-blanks-first-values.md)
 - [`REVOKE` missed a dropped table's former name](bugs/revoke-misses-former-name-on-path.md)
 - [`TRUNCATE HISTORY` was missing from the stream while a standby lagged](bugs/truncation-missing-from-stream.md)
+- [`cluster recover` failed half-way if the members that were left had begun as spares](bugs/recovery-from-a-former-spare.md)
 - [`cluster upgrade` could fence a sound copy](bugs/upgrade-fences-a-sound-copy.md)
 - [`could_lose` counted stale copies and full disks](bugs/could-lose-counts-unfit-nodes.md)
 - [`each_change()` left out the changes before a rebuild](bugs/each-change-omits-before-rebuild.md)
 - [`ingest` could not go on under another user](bugs/ingest-under-another-user.md)
 - [`ingest` deleted the wrong row of Debezium's, or none](bugs/debezium-wrong-row.md)
+- [`ingest` let an update come back through a table that it could not see](bugs/update-returns-through-hidden-table.md)
 - [`ingest` passed over new records after Kafka had cut its log](bugs/ingest-skips-rewritten-log.md)
 - [`ingest` stored other values than Debezium's source had](bugs/debezium-values-misread.md)
 - [`lastval()` answered after a `REVOKE`](bugs/lastval-after-revoke.md)
@@ -283,6 +329,7 @@ The last expects four of five members to start, which is [off by default](bugs/f
 - [`load` knew its table only by the name that was typed](bugs/load-knows-its-table-by-name.md)
 - [`load` saved a spreadsheet's blank rows, and dropped an export's rows of NULLs](bugs/load-blank-and-null-rows.md)
 - [`load` stored `1.250` as 1.25 beside `950`](bugs/load-thousands-beside-whole-numbers.md)
+- [`nextval` was drawn out of turn in a window, and for no row in a subquery](bugs/numbers-drawn-out-of-turn.md)
 - [`standby` from a stale primary emptied its successor](bugs/stale-primary-wipes-its-successor.md)
 - [`standby`, run again, wiped a promoted site](bugs/standby-rerun-wipes-promoted-site.md)
 - [`table_origin()` ignored its transaction's definitions](bugs/origin-ignores-own-definitions.md)

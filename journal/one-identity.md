@@ -26,7 +26,7 @@ A plain `int` always names a generation. `ArchitectureTest` lets nothing else fo
 
 `ReshapingTest` and the fault test's `reshaping` case run the same clients, and replay their commits on a model that knows no generations.
 On commit e2aff47f 38 of 40 seeds fail: with an update lost across a rebuild, a statement that reaches a renamed table, two views of one id, and a temporary table that takes another's `ON COMMIT`.
-`DamagedCatalogTest` opens folders and a backup that this commit damaged.
+At 529ac6aa, 1,000 new seeds are clean. `DamagedCatalogTest` opens folders and a backup that this commit damaged.
 
 ## Why it is derived and not stored
 
