@@ -35,3 +35,11 @@ Seed 687837825 failed at a load of 300, beside a second run of that test. The em
 That is [the known slowness](clickhouse-and-tarantool.md#small-commits-starved-the-rest) of that engine. It is not fixed, and the test is unchanged.
 
 One failure has no known cause, and was seen once: `Process.onExit().join()` never returned for a dead process in `FeedsTest`, at a load of 300.
+
+`PostgresAgreementTest.randomJoinsAndSubqueriesGiveTheSameRows` failed once in a full run, by a fault of the PostgreSQL 15 that it compares with. If a subquery selects one column twice, 15 takes both for one key of a grouping set:
+
+```sql
+SELECT a FROM (SELECT b AS k, b AS a FROM r) t GROUP BY k, ROLLUP (a) HAVING (k IN (1, 4)) IS FALSE;
+```
+
+For one row of 0, 15.18 gives one row, and 18.6 two. Isochron gave that second row too. The generator can still make such a query, so the test can fail again wherever it finds version 15.
