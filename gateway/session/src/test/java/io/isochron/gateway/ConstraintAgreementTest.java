@@ -30,7 +30,7 @@ class ConstraintAgreementTest extends GatewayTest {
 
   @BeforeAll
   static void startPostgres() throws IOException, SQLException {
-    server = PostgresServer.recent();
+    server = new PostgresServer();
   }
 
   @AfterAll

@@ -45,7 +45,7 @@ class CopyAgreementTest {
 
   @BeforeAll
   static void start() throws IOException, SQLException {
-    server = PostgresServer.recent();
+    server = new PostgresServer();
     ours = new Sql(SmallCluster.connect(0, ""), "copied");
     theirs = new Sql(server.connect(), "copied");
     for (Sql side : List.of(ours, theirs)) {

@@ -44,7 +44,7 @@ class TransactionAgreementTest {
 
   @BeforeAll
   static void start() throws IOException, SQLException {
-    server = PostgresServer.recent();
+    server = new PostgresServer();
     postgres = server.connect();
     new Sql(postgres, "").run("SET default_transaction_isolation = 'repeatable read'");
   }

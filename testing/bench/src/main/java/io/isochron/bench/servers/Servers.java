@@ -55,7 +55,7 @@ public final class Servers implements AutoCloseable {
     cores.place(engine.equals("tarantool") ? Cores.Duty.ORDINARY : Cores.Duty.WRITE);
     try {
       return switch (engine) {
-        case "postgres" -> PostgresServer.recent(port, postgresSettings());
+        case "postgres" -> new PostgresServer(port, postgresSettings());
         case "clickhouse" -> new ClickHouseServer(port, ClickHouseServer.Build.DEBIAN);
         case "tarantool" -> new TarantoolServer(port);
         default ->

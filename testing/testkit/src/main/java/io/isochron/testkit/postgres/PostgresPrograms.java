@@ -6,26 +6,17 @@ import io.isochron.testkit.tools.Tools;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
-/** Finds PostgreSQL's programs, installing them if the machine has none. */
+/** Finds PostgreSQL 18's programs. Other releases answer differently, and so are no oracle. */
 public final class PostgresPrograms {
+  private static final Path DEBIAN = Path.of("/usr/lib/postgresql/18/bin");
+
   private PostgresPrograms() {}
 
-  /** The folder that holds initdb, pg_ctl, psql and pgbench. */
+  /** The folder that holds initdb, pg_ctl, psql and pgbench: Debian's, or else an installed one. */
   public static Path folder() throws IOException {
-    Path[] debian = {};
-    Path root = Path.of("/usr/lib/postgresql");
-    if (Files.isDirectory(root)) {
-      try (Stream<Path> versions = Files.list(root)) {
-        debian =
-            versions
-                .sorted(Comparator.reverseOrder())
-                .map(it -> it.resolve("bin"))
-                .toArray(Path[]::new);
-      }
-    }
-    return requireNonNull(Tools.find("initdb", "postgresql", debian).getParent());
+    return Files.isExecutable(DEBIAN.resolve("initdb"))
+        ? DEBIAN
+        : requireNonNull(Tools.install("initdb", "postgresql").getParent());
   }
 }

@@ -1,7 +1,5 @@
 package io.isochron.testkit.postgres;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isochron.testkit.tools.RealServer;
 import io.isochron.testkit.tools.Tools;
 import java.io.IOException;
@@ -38,23 +36,8 @@ public final class PostgresServer extends RealServer {
    * @param settings each as {@code name=value}
    */
   public PostgresServer(int port, List<String> settings) throws IOException {
-    this(PostgresPrograms.folder(), port, settings);
-  }
-
-  /** Starts conda-forge's release on any free port, for what the machine's own may be too old. */
-  public static PostgresServer recent() throws IOException {
-    return recent(0, UNSYNCED);
-  }
-
-  /** The same release, with a port and settings as the constructor takes them. */
-  public static PostgresServer recent(int port, List<String> settings) throws IOException {
-    return new PostgresServer(
-        requireNonNull(Tools.install("initdb", "postgresql").getParent()), port, settings);
-  }
-
-  private PostgresServer(Path programs, int port, List<String> settings) throws IOException {
     super(port);
-    this.programs = programs;
+    programs = PostgresPrograms.folder();
     this.settings = settings;
     Files.writeString(folder.resolve("password"), password);
     if (AS_NOBODY) {
