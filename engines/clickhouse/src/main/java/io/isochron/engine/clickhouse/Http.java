@@ -70,6 +70,7 @@ final class Http implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Http.class);
   private static final Pattern ABORTED = Pattern.compile("Code: (236|388)\\b");
+  private static final Pattern UNKNOWN_SETTING = Pattern.compile("Code: 115\\b");
   private static final Pattern CODE = Pattern.compile("Code: (\\d{1,4})");
 
   /** A missing column, table, database or file, or data that fails a check. */
@@ -170,7 +171,7 @@ final class Http implements AutoCloseable {
           FROM system.settings WHERE name IN (%1$s) OR name LIKE '%%overflow_mode%%' FORMAT Native
           """
               .formatted(UNWANTED.stream().map(Sql::literal).collect(Collectors.joining(", ")));
-      byte[] reply = read(SETTINGS + "&read_overflow_mode=throw", text(sql), BRIEF);
+      byte[] reply = readUncached(SETTINGS + "&read_overflow_mode=throw", sql);
       String forced = String.join("", texts(Block.read(reply, List.of(WireType.STRING))));
       if (forced.isEmpty()) {
         throw SqlState.NODE_UNREACHABLE.error(
@@ -180,6 +181,18 @@ final class Http implements AutoCloseable {
       settings = known;
     }
     return known;
+  }
+
+  /** A query of a system table fails under the query cache, which an old server does not have. */
+  private byte[] readUncached(String parameters, String sql) {
+    try {
+      return read(parameters + "&use_query_cache=0", text(sql), BRIEF);
+    } catch (IsochronException e) {
+      if (!UNKNOWN_SETTING.matcher(String.valueOf(e.getMessage())).find()) {
+        throw e;
+      }
+      return read(parameters, text(sql), BRIEF);
+    }
   }
 
   private static BodyPublisher text(String sql) {

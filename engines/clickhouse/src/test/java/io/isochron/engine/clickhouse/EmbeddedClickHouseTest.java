@@ -51,4 +51,17 @@ class EmbeddedClickHouseTest extends ClickHouseContract {
       assertThat(http.texts(cutting)).isEmpty();
     }
   }
+
+  @Test
+  void aQueryCacheInTheUsersProfileIsNotUsed() throws IOException {
+    try (ClickHouseServer own = new ClickHouseServer(0, ClickHouseServer.Build.EMBEDDED);
+        Http http = new Http(ServerUrl.parse(own.url()), false)) {
+      own.restartWithProfile(
+          "<use_query_cache>1</use_query_cache>"
+              + "<query_cache_nondeterministic_function_handling>ignore"
+              + "</query_cache_nondeterministic_function_handling>");
+      assertThat(http.texts("SELECT value FROM system.settings WHERE name = 'use_query_cache'"))
+          .containsExactly("0");
+    }
+  }
 }
