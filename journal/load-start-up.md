@@ -81,3 +81,14 @@ These are means of five wall-clock profiles of the main thread, on four cores of
 Each gateway had its own salt for the administrator, so a loader stretched the password once for each: 64 times on 64 machines. They now share one.
 Smaller heaps and turning off container support did nothing for the JVM's own 75 ms. In a checkout, looking for changed sources takes another 13 ms.
 Keeping the stretched password in the cluster's folder would save perhaps 25 ms, and was not done: it is one more secret.
+
+## Recording against a real cluster
+
+The cache was recorded by a load into a stand-in that gave every query the same one-column answer. A fix made the loader ask for three columns, the
+recording failed on every build after it, and nothing noticed, since a load without the cache is only slower.
+
+| Option | Verdict |
+| --- | --- |
+| Teach the stand-in the new query | It would break again at the next one, and it spoke no TLS |
+| Record the user's first real load | That load is slower, and one that fails early leaves a poor cache for good |
+| Load into the scratch cluster that nodes already rehearse on, under TLS | Chosen. It answers whatever the loader asks. `LoadRehearsalTest` runs it |

@@ -19,10 +19,6 @@
       <artifactId>isochron-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.isochron</groupId>
-      <artifactId>isochron-pgwire</artifactId>
-    </dependency>
-    <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
       <version>1.1.0.Beta3</version>

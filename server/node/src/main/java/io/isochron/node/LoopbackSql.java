@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 record LoopbackSql(NodeConfig.Port sql, @Nullable Path authority) implements Console.Door {
   @Override
   public Connection connect(String user, String password) throws SQLException {
+    return settings(user, password).connect(0);
+  }
+
+  ConnectionSettings settings(String user, String password) {
     Address listen = sql.listen();
     InetAddress bound = listen.resolve().getAddress();
     Map<String, String> variables = new HashMap<>();
@@ -34,6 +38,6 @@ record LoopbackSql(NodeConfig.Port sql, @Nullable Path authority) implements Con
       variables.put("PGSSLMODE", "verify-ca");
       variables.put("PGSSLROOTCERT", authority.toString());
     }
-    return ConnectionSettings.of(variables).connect(0);
+    return ConnectionSettings.of(variables);
   }
 }

@@ -12,7 +12,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.time.LocalDate;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +32,6 @@ final class Rehearsal {
 
   private static final String FOLDER = "rehearsal";
   private static final int READERS = 3;
-  private static final int KEYS = 100_000;
   private static final int ROWS_A_WRITE = 25_000;
 
   /** Slow enough that many reads are answered from the stages. */
@@ -65,7 +63,7 @@ final class Rehearsal {
     CompletableFuture<Long> outcome = new CompletableFuture<>();
     try (ScratchCluster cluster =
         new ScratchCluster(
-            disk.folder(FOLDER), APPLY_ROWS_A_SECOND, outcome::completeExceptionally)) {
+            disk.folder(FOLDER), APPLY_ROWS_A_SECOND, null, outcome::completeExceptionally)) {
       Futures.forward(
           cluster.scheduler().spawn(() -> new Rehearsal(cluster, hasRealWork).play(writes)),
           outcome);
@@ -90,10 +88,7 @@ final class Rehearsal {
     giveWay();
     try (Connection connection = cluster.connect();
         Statement sql = connection.createStatement()) {
-      sql.execute("SET max_wait = '1min'; SET statement_timeout = 0");
-      sql.execute(
-          "CREATE TABLE t (k BIGINT PRIMARY KEY, n INT, code VARCHAR(8), note TEXT,"
-              + " amount DECIMAL(12,2), day DATE, moment TIMESTAMP)");
+      sql.execute(ScratchTable.CREATE);
       List<CompletableFuture<?>> readers =
           IntStream.range(0, READERS)
               .<CompletableFuture<?>>mapToObj(
@@ -106,8 +101,8 @@ final class Rehearsal {
             .unwrap(PGConnection.class)
             .getCopyAPI()
             .copyIn(
-                "COPY t (k, n, code, note, amount, day, moment, sys_op) FROM STDIN (FORMAT csv)",
-                new StringReader(rows(random)));
+                "COPY t (" + ScratchTable.COLUMNS + ") FROM STDIN (FORMAT csv)",
+                new StringReader(ScratchTable.changes(ROWS_A_WRITE, random)));
         cluster.stumble(STALL);
         sql.execute("SELECT await_applied(last_commit_delta())");
         sql.execute("UPSERT INTO t (k, n) VALUES (%d, 0)".formatted(write));
@@ -131,7 +126,7 @@ final class Rehearsal {
         PreparedStatement read = connection.prepareStatement("SELECT * FROM t WHERE k = ?")) {
       while (!isOver) {
         giveWay();
-        read.setLong(1, (long) Math.pow(KEYS, random.nextDouble()));
+        read.setLong(1, (long) Math.pow(ScratchTable.KEYS, random.nextDouble()));
         try (ResultSet row = read.executeQuery()) {
           found.addAndGet(row.next() ? 1 : 0);
         }
@@ -139,25 +134,5 @@ final class Rehearsal {
     } catch (SQLException e) {
       throw SqlState.UNAVAILABLE.error("a read failed: " + e.getMessage(), e);
     }
-  }
-
-  /** In no order, with repeated keys, NULLs, deletes and leap days. */
-  private static String rows(SplittableRandom random) {
-    StringBuilder csv = new StringBuilder();
-    for (int row = 0; row < ROWS_A_WRITE; row++) {
-      csv.append(random.nextInt(KEYS));
-      if (random.nextInt(16) == 0) {
-        csv.append(",,,,,,,1\n");
-        continue;
-      }
-      String day = LocalDate.of(2027, 1, 1).plusDays(random.nextInt(731)).toString();
-      csv.append(',').append(random.nextInt(1 << 20));
-      csv.append(',').append("ab".repeat(1 + random.nextInt(4)));
-      csv.append(',').append(random.nextInt(4) == 0 ? "" : Long.toHexString(random.nextLong()));
-      csv.append(',').append(random.nextInt(10_000)).append('.').append(random.nextInt(10, 100));
-      csv.append(',').append(day);
-      csv.append(',').append(day).append(" 12:30:").append(random.nextInt(10, 60)).append(",0\n");
-    }
-    return csv.toString();
   }
 }

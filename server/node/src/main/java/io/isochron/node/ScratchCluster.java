@@ -6,6 +6,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.Beacon;
+import io.isochron.client.ConnectionSettings;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.config.NodeConfig;
 import io.isochron.config.Roles;
@@ -24,6 +25,8 @@ import io.isochron.pgwire.Seats;
 import io.isochron.rpc.Address;
 import io.isochron.rpc.Credentials;
 import io.isochron.rpc.NettyNetwork;
+import io.netty.handler.ssl.SslContext;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -35,13 +38,14 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole small cluster inside this process, on loopback ports, with secrets of its own. It shares
  * nothing with the real node but its code.
  */
 final class ScratchCluster implements AutoCloseable {
-  private static final String LOOPBACK = "127.0.0.1";
+  static final String LOOPBACK = "127.0.0.1";
   private static final String MEMORY = "memory";
   private static final List<String> ROLES = List.of(Node.CATALOG, MEMORY, "row", Node.GATEWAY);
   private static final long ENGINE_BYTES = 128 << 20;
@@ -54,8 +58,12 @@ final class ScratchCluster implements AutoCloseable {
   private final Beacon beacon = Beacon.create();
   private final Gateway gateway;
 
-  /** {@code trouble} is told of what would stop a real node. */
-  ScratchCluster(Disk disk, long applyRowsPerSecond, Consumer<Throwable> trouble) {
+  /**
+   * @param tls what its gateway offers clients, or null for no encryption
+   * @param trouble is told of what would stop a real node
+   */
+  ScratchCluster(
+      Disk disk, long applyRowsPerSecond, @Nullable SslContext tls, Consumer<Throwable> trouble) {
     scheduler = new SystemScheduler(2, trouble);
     byte[] secret = new byte[32];
     new SecureRandom().nextBytes(secret);
@@ -90,7 +98,7 @@ final class ScratchCluster implements AutoCloseable {
     NettyNetwork network = network(Node.GATEWAY);
     gateway =
         Gateway.start(
-            GatewaySettings.of(new Address(LOOPBACK, 0).resolve(), null, password, Secrets.ADMIN),
+            GatewaySettings.of(new Address(LOOPBACK, 0).resolve(), tls, password, Secrets.ADMIN),
             catalogs.getLast(),
             network,
             scheduler,
@@ -119,9 +127,16 @@ final class ScratchCluster implements AutoCloseable {
     return scheduler;
   }
 
-  Connection connect() throws SQLException {
+  /** {@code authority} is null if the gateway does not speak TLS. */
+  ConnectionSettings settings(@Nullable Path authority) {
     Address address = new Address(LOOPBACK, gateway.address().getPort());
-    return new LoopbackSql(NodeConfig.Port.at(address), null).connect(Secrets.ADMIN, password);
+    return new LoopbackSql(NodeConfig.Port.at(address), authority)
+        .settings(Secrets.ADMIN, password)
+        .with("PGOPTIONS", "-c max_wait=1min");
+  }
+
+  Connection connect() throws SQLException {
+    return settings(null).connect(0);
   }
 
   /** Has the memory node fall silent for a while. */

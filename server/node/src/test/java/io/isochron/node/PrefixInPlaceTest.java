@@ -25,7 +25,10 @@ class PrefixInPlaceTest {
   void everyKindOfChangeShowsAtOnce(String options, @TempDir Path folder) throws SQLException {
     try (ScratchCluster cluster =
             new ScratchCluster(
-                new LocalDisk(folder, UUID.randomUUID()), 100_000, Throwable::printStackTrace);
+                new LocalDisk(folder, UUID.randomUUID()),
+                100_000,
+                null,
+                Throwable::printStackTrace);
         Connection connection = cluster.connect();
         Statement sql = connection.createStatement()) {
       sql.execute("SET max_wait = '2min'; SET statement_timeout = 0");

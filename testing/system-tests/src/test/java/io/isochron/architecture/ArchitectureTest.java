@@ -54,7 +54,7 @@ class ArchitectureTest {
     "supervisor, core rpc catalog engine nodeapi coordinator",
     "config, core rpc catalog engine cold",
     "client, core pgvalues rpc catalog config",
-    "loader, core pgvalues rpc catalog config client pgwire",
+    "loader, core pgvalues rpc catalog config client",
     "feeds, core pgvalues config client",
     "backup, core rpc catalog engine cold nodeapi host coordinator config client",
     "node, core rpc catalog memorycatalog pgwire engine cold nodeapi host executor coordinator supervisor gateway console config client backup",
