@@ -5,14 +5,22 @@
 
 **Cause.** Only the spares' logs knew of the exchanges, and no gate waited for a spare. A spare compared only terms and indexes, which the old catalog uses again.
 
-**Fix.**
+**First fix, which was not enough.** Gateways and engine nodes stored where they last saw the spares change, and a gate waited for the spares only if such a node said so, or a voter was empty.
+With those nodes down or on new disks, the three still started, and acknowledged another write under a used delta number.
 
-- Gateways and engine nodes store where in the log they last saw the spares change. While a spare is silent, a gate asks them, and waits for the spares if its best log ends before that. It remembers their answers, as a model reviewer found that it must.
-- Such a node refuses a catalog that lacks that entry.
-- A member keeps its log if the catalog's lineage left its own before its snapshot. It takes a snapshot after each change of voters, so that this covers the change.
+**Fix.** With no leader, a gate waits for every spare, as for every member. Both special cases are gone from it. `cluster recover` counts a silent spare as one that may have committed.
 
-**What remains.** If no spare and no such node runs, the three start, since their disks are those of an ordinary restart with dead spares. No node that saw an exchange then serves, and every delta is in the spares' logs.
+| Cheaper rule, each a planted bug of `VotersModel` | What breaks it |
+| --- | --- |
+| Wait only if a voter is empty | Two old disks |
+| Wait only if no voter still runs | A voter that was paused while it lost its vote |
+| Do without one spare | One exchange, and a commit on that spare and a disk that then goes back |
+| Wait only for those whom a log lists | Members that were added after the disks were copied |
 
-**Test.** `SparesTest.aNodeThatSawTheExchangesHasTwoOldDisksWaitForTheSpares` and the three after it.
+Two guards stay, for when the spares answer with empty disks. A node that saw the exchange refuses the old catalog. A member keeps its log if the catalog's lineage left its own before its snapshot.
 
-**Cost.** A small file on each node of a cluster that has spares. With no leader, a silent spare and a node that is cut off, a start takes a second longer.
+**What no rule can see.** Members that were added by hand, if the first members' disks and their copies of `cluster.yaml` are all older, and nobody who knew runs. Every byte that the gates can reach is then that of a cluster which never grew.
+
+**Test.** `GateModelTest.oldDisksHideNoChangeOfVoters`, `SparesTest.oldDisksThatHideTwoExchangesCostNoDelta` and those after it.
+
+**Cost.** After a majority has stopped, a dead spare means a wait for it or for `cluster recover`. A member that a spare replaced is such a spare until it is removed.

@@ -164,7 +164,7 @@ public final class CatalogAdmin {
                 unheard.add(name);
               }
             });
-    Set<String> unknown = roll.missingFrom(statuses.values(), false);
+    Set<String> unknown = roll.missingFrom(statuses.values());
     unknown.removeAll(before.all().keySet());
     unheard.addAll(unknown);
     long highestTerm = statuses.values().stream().mapToLong(MemberStatus::term).max().orElseThrow();

@@ -5,13 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.wire.CatalogMethods;
-import io.isochron.catalog.wire.Seating;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * acknowledged.
  *
  * <p>There are three ways through, and {@code docs/start-gate.md} argues each: a leader commits a
- * new entry without this member, every other member says how far it has got, or, if the operator
- * allows it, all but a few do so behind a {@link TermFence}.
+ * new entry without this member, every other member and spare says how far it has got, or, if the
+ * operator allows it, all but a few do so behind a {@link TermFence}.
  */
 final class Gate {
   private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
@@ -49,9 +47,6 @@ final class Gate {
 
   /** The spares of each best log so far, by name. A better one may show that they vote. */
   private final Map<String, String> everSpares = new TreeMap<>();
-
-  /** What other nodes have said of the spares so far. It stays true if they fall silent. */
-  private final Set<Seating> seatings = new HashSet<>();
 
   /** What a member is to do, unless it must wait. */
   sealed interface Verdict {
@@ -204,8 +199,7 @@ final class Gate {
       }
     }
     if (!census.silent.isEmpty()) {
-      throw waiting(
-          "%s to answer; if gone for good, run `cluster recover`".formatted(census.silent));
+      throw waitingFor(census.silent);
     }
     boolean isUnused =
         census.log.unused()
@@ -217,6 +211,13 @@ final class Gate {
               .formatted(census.empty));
     }
     return new Verdict.Start(census.best.inTermAtLeast(census.term));
+  }
+
+  private IsochronException waitingFor(Set<String> silent) {
+    boolean hasSpare = silent.stream().anyMatch(requireNonNull(lastRoll).spares()::containsKey);
+    return waiting(
+        "%s to answer%s; if gone for good, run `cluster recover`"
+            .formatted(silent, hasSpare ? ", since even a spare may hold later deltas" : ""));
   }
 
   /**
@@ -231,8 +232,19 @@ final class Gate {
         && !census.log.unused()
         && voters.all().containsKey(self)
         && requireNonNull(lastRoll).present().containsAll(census.silent)
-        && census.silent.stream().noneMatch(requireNonNull(lastRoll).spares()::containsKey)
+        && !mayHideSpares(census)
         && voters.canSpare(census.silent, census.empty);
+  }
+
+  /**
+   * Whether one old disk could hide that a silent spare votes. A voter that has no log may have
+   * dropped it on becoming a spare. Too few voters for a fence make no bet on their disks.
+   */
+  private boolean mayHideSpares(Census census) {
+    Voters voters = census.log.voters();
+    return census.silent.stream().anyMatch(requireNonNull(lastRoll).spares()::containsKey)
+        && (TermFence.mostAbsent(voters.current().size()) == 0
+            || census.empty.stream().anyMatch(voters.all()::containsKey));
   }
 
   /** Then a leader's barrier will do, which disturbs nobody. */
@@ -270,24 +282,11 @@ final class Gate {
             .filter(status -> status.hasLostBeyond(image.last()))
             .map(MemberStatus::name)
             .collect(Collectors.toCollection(TreeSet::new));
-    // A voter that has no log may have dropped it as a spare, once those took the votes.
-    boolean needsSpares = !log.unused() && empty.stream().anyMatch(log.voters().all()::containsKey);
-    // Old disks may not know of the latest voters, whom only a configuration then names.
-    Set<String> silent = lastRoll.missingFrom(statuses, needsSpares);
-    Set<String> withSpares = lastRoll.missingFrom(statuses, true);
-    if (!withSpares.equals(silent) && hasMissedSeating(image, lastRoll)) {
-      silent = withSpares;
-    }
+    // Any voter that answers may be an old disk, or may have lost its vote unawares. So only the
+    // spares can say that they do not vote.
+    Set<String> silent = lastRoll.missingFrom(statuses);
     long term = statuses.stream().mapToLong(MemberStatus::term).max().orElseThrow();
     return new Census(image, log, silent, empty, term);
-  }
-
-  /** Whether a node that has answered has seen the spares change after the end of a log. */
-  private boolean hasMissedSeating(RaftImage image, Roll roll) {
-    seatings.addAll(peers.askAll(roll.witnesses(), CatalogMethods.SEATING).values());
-    return seatings.stream()
-        .filter(seen -> seen.bindsOn(image.committedState()))
-        .anyMatch(seen -> image.last().isBefore(new Position(seen.lineage().term(), seen.index())));
   }
 
   private RaftImage copy(MemberStatus best, Map<String, MemberStatus> others) {

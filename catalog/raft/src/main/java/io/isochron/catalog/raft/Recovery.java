@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source the member whose log becomes the truth, uncommitted entries included
  * @param voters the members that answered, with their addresses; they will be the whole catalog
- * @param unheard the voters that did not answer, or that have lost their data
+ * @param unheard the members that did not answer, and the voters that have lost their data
  * @param keptIndex the last entry that is kept
  * @param helper the node that supplies entries which that log lacks, if any
  * @param lastDelta the last delta that is kept
  * @param confirmedDelta the last of those whose number no other write can have had
  * @param seenLater nodes that have heard of a later delta, with its number; those will be lost
  * @param nodesToAsk the engine nodes that did not answer, and should be started for another plan
- * @param couldHaveCommitted whether the unheard voters were enough to commit on their own
+ * @param couldHaveCommitted whether those may have been enough to commit on their own
  */
 public record Recovery(
     UUID clusterId,

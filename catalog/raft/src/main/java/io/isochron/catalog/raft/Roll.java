@@ -1,6 +1,5 @@
 package io.isochron.catalog.raft;
 
-import io.isochron.catalog.Command;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.CatalogState;
@@ -20,14 +19,8 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
  * @param last where that log ends
  * @param left the nodes that have been removed, or given up by a recovery
  * @param spares by name, the addresses of those of the present that stand by, and have no vote
- * @param witnesses the addresses of the gateways and engine nodes
  */
-record Roll(
-    Position last,
-    Set<String> present,
-    Set<String> left,
-    Map<String, String> spares,
-    Set<String> witnesses) {
+record Roll(Position last, Set<String> present, Set<String> left, Map<String, String> spares) {
   static Roll of(RaftImage image) {
     CatalogState state = image.snapshot().replica().machine().state();
     Set<String> present = new TreeSet<>(state.nodes().keySet());
@@ -36,8 +29,6 @@ record Roll(
     Map<String, String> addresses = new TreeMap<>();
     state.nodes().forEach((name, node) -> addresses.put(name, node.address()));
     state.nodes().values().stream().filter(Node::spare).forEach(node -> spares.add(node.name()));
-    Set<String> witnesses = new TreeSet<>();
-    state.nodes().values().forEach(node -> addWitness(node, witnesses));
     image
         .decodedEntries()
         .filter(LogEntryProto::hasStateMachineLogEntry)
@@ -55,24 +46,13 @@ record Roll(
               } else if (entry.request() instanceof Request.Unseat(String member)) {
                 present.remove(member);
                 left.add(member);
-              } else if (entry.request() instanceof Request.Bootstrap bootstrap) {
-                bootstrap.nodes().forEach(node -> addWitness(node, witnesses));
-              } else if (entry.request() instanceof Request.Submit submit
-                  && submit.command() instanceof Command.AddNode(Node added)) {
-                addWitness(added, witnesses);
               }
             });
     present.addAll(image.describe().voters().all().keySet());
     left.removeAll(present);
     spares.removeAll(image.describe().voters().all().keySet());
     addresses.keySet().retainAll(spares);
-    return new Roll(image.last(), present, left, addresses, witnesses);
-  }
-
-  private static void addWitness(Node node, Set<String> witnesses) {
-    if (!node.role().equals(Node.CATALOG) && !node.address().isEmpty()) {
-      witnesses.add(node.address());
-    }
+    return new Roll(image.last(), present, left, addresses);
   }
 
   /**
@@ -93,15 +73,12 @@ record Roll(
     }
   }
 
-  /** The members that some of these know of, and that have not answered, and are needed. */
-  Set<String> missingFrom(Collection<MemberStatus> statuses, boolean needsSpares) {
+  /** The members and spares that this log or some of these know of, and that have not answered. */
+  Set<String> missingFrom(Collection<MemberStatus> statuses) {
     Set<String> missing = new TreeSet<>(spares.keySet());
     statuses.forEach(status -> missing.addAll(status.acquaintances().keySet()));
     statuses.forEach(status -> missing.remove(status.name()));
     missing.removeAll(left);
-    if (!needsSpares) {
-      missing.removeAll(spares.keySet());
-    }
     return missing;
   }
 }

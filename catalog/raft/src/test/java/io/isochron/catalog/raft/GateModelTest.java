@@ -3,10 +3,12 @@ package io.isochron.catalog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.raft.GateModel.Design;
+import io.isochron.catalog.raft.VotersModel.Rule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class GateModelTest {
   private static final String LOST = "a committed entry was replaced";
@@ -71,6 +73,25 @@ class GateModelTest {
                 ROUND,
                 LAST_ROUND,
                 "stand, vote, elect, append, append"))
+        .isEqualTo(LOST);
+  }
+
+  /** {@code -Dentries=5 -Dstops=3} goes further. */
+  @Test
+  void oldDisksHideNoChangeOfVoters() {
+    VotersModel start =
+        VotersModel.start(
+            Rule.AS_BUILT, Integer.getInteger("entries", 4), Integer.getInteger("stops", 2));
+    ModelChecker.Result result = ModelChecker.check(start);
+    assertThat(result.counterexample()).isEmpty();
+    assertThat(result.states()).isGreaterThan(10_000);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "AS_BUILT")
+  void theSearchFindsAGateThatAsksTooFew(Rule rule) {
+    assertThat(ModelChecker.check(VotersModel.start(rule, 4, 2)).counterexample())
+        .last()
         .isEqualTo(LOST);
   }
 

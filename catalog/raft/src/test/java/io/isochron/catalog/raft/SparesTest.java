@@ -13,11 +13,11 @@ import io.isochron.catalog.state.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,7 +53,7 @@ class SparesTest {
   }
 
   @Test
-  void aDeadLeaderIsReplacedAndTheOthersThenRestartWithoutIt() throws IOException {
+  void aDeadLeaderIsReplacedAndTheOthersThenRestartInTurnWithoutIt() throws IOException {
     try (Members members = new Members(root, THREE, 20).form()) {
       Catalog catalog = members.join("gateway-1");
       addSpare(members);
@@ -63,8 +63,11 @@ class SparesTest {
       members.stop(dead);
       awaitSpare(members, catalog, dead);
 
-      members.stopAll(ALL);
-      without(ALL, dead).forEach(name -> members.startBeside(name, ALL));
+      for (String name : without(ALL, dead)) {
+        members.stop(name);
+        members.startBeside(name, ALL);
+        members.awaitRunning(name);
+      }
       members.assertHolds(catalog, deltas);
 
       members.start(dead);
@@ -111,12 +114,12 @@ class SparesTest {
     TWO_SPARES.forEach(
         it -> members.admin().addMember(members.node(it).asSpare(true), members.deadline()));
     members.commit(catalog, 1);
-    members.stopAll(THREE);
     for (String name : THREE) {
+      members.stop(name);
       members.copyFolder(name, "old-" + name);
       members.start(name);
+      members.awaitRunning(name);
     }
-    THREE.forEach(members::awaitRunning);
     members.commit(catalog, 1);
     // As a follower that is level, it has all that the first spare's snapshot will.
     members.stop("catalog-3");
@@ -155,62 +158,55 @@ class SparesTest {
   }
 
   @ParameterizedTest(name = "{0} old disks")
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void oldDisksThatHideTwoExchangesCostNoDelta(int oldDisks) throws IOException {
     try (Members members = new Members(root, THREE, 10_000).form()) {
       long deltas = hideTwoExchanges(members, oldDisks);
       THREE.forEach(members::start);
-      if (oldDisks == 1) {
-        THREE.forEach(name -> members.awaitWaitingFor(name, TWO_SPARES + " to answer"));
-        TWO_SPARES.forEach(name -> members.startBeside(name, Members.FIVE));
-        members.assertHolds(members.join("gateway-1"), deltas);
-      } else {
-        THREE.forEach(members::awaitRunning);
-        outgrowTheSparesTerm(members);
-        members.startBeside(SPARE, Members.FIVE);
-        members.awaitWaitingFor(SPARE, "has committed entries that the others lack");
-      }
-    }
-  }
+      THREE.forEach(
+          name -> members.awaitWaitingFor(name, TWO_SPARES + " to answer, since even a spare"));
+      members.startBeside(SPARE, Members.FIVE);
+      members.awaitWaitingFor(SPARE, "[catalog-5] to answer");
 
-  @Test
-  void aNodeThatSawTheExchangesHasTwoOldDisksWaitForTheSpares() throws IOException {
-    try (Members members = new Members(root, THREE, 10_000).form()) {
-      UUID cluster = members.member("catalog-1").clusterId().join();
-      long deltas = hideTwoExchanges(members, 2);
-      CompletableFuture<Catalog> gateway = members.joinWithDisk("gateway-2", cluster);
-      THREE.forEach(members::start);
-      THREE.forEach(name -> members.awaitWaitingFor(name, TWO_SPARES + " to answer"));
-
-      TWO_SPARES.forEach(name -> members.startBeside(name, Members.FIVE));
-      members.assertHolds(gateway.join(), deltas);
-    }
-  }
-
-  @Test
-  void theyGoOnWaitingOnceThatNodeHasStopped() throws Exception {
-    try (Members members = new Members(root, THREE, 10_000).form()) {
-      UUID cluster = members.member("catalog-1").clusterId().join();
-      long deltas = hideTwoExchanges(members, 2);
-      var _ = members.joinWithDisk("gateway-2", cluster);
-      THREE.forEach(members::start);
-      THREE.forEach(name -> members.awaitWaitingFor(name, TWO_SPARES + " to answer"));
-
-      members.stop("gateway-2");
-      Thread.sleep(4000); // Long enough for several attempts.
-
-      THREE.forEach(name -> members.awaitWaitingFor(name, TWO_SPARES + " to answer"));
-      TWO_SPARES.forEach(name -> members.startBeside(name, Members.FIVE));
+      members.startBeside("catalog-5", Members.FIVE);
       members.assertHolds(members.join("gateway-1"), deltas);
     }
   }
 
   @Test
-  void anOldCatalogThatStartsAloneIsRefusedAndTheSparesKeepEveryDelta() throws IOException {
+  void aRecoveryWithoutTheSparesWarnsOfThemAndUsesNoNumberAgain() throws IOException {
+    try (Members members = new Members(root, THREE, 10_000).form()) {
+      long deltas = hideTwoExchanges(members, 2);
+      THREE.forEach(members::start);
+      THREE.forEach(name -> members.awaitWaitingFor(name, "run `cluster recover`"));
+
+      Recovery plan = members.admin().planRecovery();
+      assertThat(plan.describe()).contains(TWO_SPARES + " committed without the others");
+      members.admin().recover(plan, members.nodes(), members.deadline());
+      assertThat(members.commit(members.join("gateway-1"), 1)).isGreaterThan(deltas + 1);
+    }
+  }
+
+  /** Has the first three go on from their old disks, as they do if the spares' are lost too. */
+  private static void startBesideEmptySpares(Members members) throws IOException {
+    for (String spare : TWO_SPARES) {
+      members.copyFolder(spare, "true-" + spare);
+      members.wipe(spare);
+    }
+    Members.FIVE.forEach(name -> members.startBeside(name, Members.FIVE));
+    THREE.forEach(members::awaitRunning);
+    members.stopAll(TWO_SPARES);
+    for (String spare : TWO_SPARES) {
+      members.copyFolder("true-" + spare, spare);
+    }
+  }
+
+  @Test
+  void anOldCatalogIsRefusedByANodeThatSawTheExchangesAndTakesNoSparesLog() throws IOException {
     try (Members members = new Members(root, THREE, 10_000).form()) {
       UUID cluster = members.member("catalog-1").clusterId().join();
       long deltas = hideTwoExchanges(members, 2);
-      THREE.forEach(members::start);
+      startBesideEmptySpares(members);
       // It uses the true catalog's term again, and gets further in it.
       Catalog unaware = members.join("gateway-1");
       RaftImage kept = new RaftFolder(members.folder(SPARE), SPARE).read().image();
@@ -233,18 +229,33 @@ class SparesTest {
     }
   }
 
-  @Test
-  void aRestartNeedsNoSpareThoughANodeKnowsOfIt() {
-    try (Members members = new Members(root, THREE, 20).form()) {
+  @ParameterizedTest(name = "the switch is on: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRestartOfThreeVotersWaitsForTheSpare(boolean startsWithOneAbsent) {
+    try (Members members = new Members(root, THREE, 20)) {
+      (startsWithOneAbsent ? members.startingWithOneAbsent() : members).form();
       Catalog catalog = members.join("gateway-1");
       addSpare(members);
       long deltas = members.commit(catalog, 3);
-      noteSpares(members, catalog);
       members.stopAll(ALL);
-      CompletableFuture<Catalog> gateway =
-          members.joinWithDisk("gateway-2", catalog.state().clusterId());
       THREE.forEach(members::start);
-      members.assertHolds(gateway.join(), deltas);
+      members.rest(Duration.ofSeconds(5)); // Longer than a fence waits.
+      THREE.forEach(name -> members.awaitWaitingFor(name, "[catalog-4] to answer"));
+
+      members.start(SPARE);
+      members.assertHolds(catalog, deltas);
+    }
+  }
+
+  @Test
+  void fiveVotersThatMayStartWithAMemberAbsentNeedNoSpare() {
+    try (Members members = new Members(root, Members.FIVE, 20).startingWithOneAbsent().form()) {
+      Catalog catalog = members.join("gateway-1");
+      members.admin().addMember(members.node("catalog-6").asSpare(true), members.deadline());
+      long deltas = members.commit(catalog, 3);
+      members.stopAll(Members.FIVE);
+      Members.FIVE.subList(0, 4).forEach(members::start);
+      members.assertHolds(catalog, deltas);
     }
   }
 

@@ -97,7 +97,7 @@ public final class CatalogMethods {
   public static final Method<Done, Followed> FOLLOWED =
       Method.of("catalog.followed", Lane.CONTROL, Done.class, Followed.class);
 
-  /** Answered by every gateway and engine node, even while it waits for the catalog. */
+  /** Answered by every gateway and engine node. Only a member of format 4's release asks. */
   public static final Method<Done, Seating> SEATING =
       Method.of("catalog.seating", Lane.CONTROL, Done.class, Seating.class);
 
