@@ -26,7 +26,6 @@ That trial is not known to have met a lack of room within Ratis's own start, whi
 | A client that lists both sites, and does not say which it wants, may see an older delta | Its login is the same as that of one who wants the standby, and names no delta. The standby must answer that one while the primary is out of reach |
 | A copy lacks a table that was purged before its rows were copied | `PURGE` is promised to destroy the rows, and no standby or chain may hold it up. Reads get an error |
 | A machine made from a snapshot of whole disks takes over the rows, in a real server, of an original that has not run since | Its disks have the same bytes and inodes as disks that were moved to it. Those must keep their rows, which may be a table's only ones. Copying the rows to a new namespace whenever the machine is another would need twice the room, and leave purged rows in the old one for good |
-| `load --watch` saves half of a file that it never saw grow | A whole file that is renamed into the folder in the tick of its last write has the same bytes, times and owner, and must be loaded. No wait helps, since a writer may pause for any time. A marker file would, but programs that follow the manual write none |
 | On a standby, a drop ends the held cursors of all but the owner and superusers | The stream has only what a transaction's definitions came to. So a drop is the same record with and without a `REVOKE` before it, and after one the rows must not be given. Only a change of the stream would tell them apart (`StandbyTest.aHeldCursorOutlivesTheDropOfWhatItHasRead`, expected to fail) |
 | A copied cluster loses cold history that its original deletes | The original cannot know of a copy of its disks. The copy's reads get an error, and its `PURGE` must leave the original's files |
 

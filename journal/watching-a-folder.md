@@ -24,10 +24,31 @@ never forget one. A delivery is renamed to `_loading`, loaded, noted as the last
 A listing of a folder is not a snapshot: it can show `002` and miss `001`, which was renamed in just before. So a name counts only once a second
 listing shows nothing earlier.
 
-A file that is copied straight into the folder breaks the contract, but people do it. Waiting for every file to be quiet would add that wait to each
-delta. A rename moves a file's ctime past its mtime, so only files whose two times are equal wait a second. Any file whose size or mtime has changed by
-the commit is read again. That was not enough: `slow_query > incoming/006.csv` made an empty delta, and its rows were lost without a word. Such a file now also waits while
-`/proc` shows a writer, and is reported if it grows afterwards. A lease would see every local writer, but needs the file's owner, and breaking it signals the JVM.
+## Knowing that a file is whole
+
+A file that is copied straight into the folder breaks the contract, but people do it. Three rounds of guessing each saved half of one:
+
+| Guess | What beat it |
+| --- | --- |
+| A ctime past the mtime means a rename; any other file must be quiet for a second | `slow_query > incoming/006.csv`, and a `chown` of an open file |
+| `/proc` shows no writer | Another user, another machine, or a container |
+| No write was noticed under its name | A write from before the loader started |
+
+A file that is renamed in the tick of its last write has the same bytes and times as one whose writer has paused. So nothing in the file can tell, and the loader now asks for proof.
+
+| Proof | Taken | Why |
+| --- | --- | --- |
+| inotify's `IN_MOVED_TO` | Yes | Called directly, since Java's `WatchService` reports a rename and a `mkdir` alike. It is noted on disk with the stamp, by a thread of its own, so a backlog survives a restart. An overflow drops only what is not noted yet |
+| A marker file | Yes | It works on any file system and with no loader running. It must be empty, so that a producer who renames to `.done` loses nothing |
+| Parquet's closing magic | Yes | No prefix of a file also has a footer that parses. It assumes writing from front to back |
+| The end of gzip or Zstandard | No | `bgzip`, `pzstd` and `gzip >>` write members, and the file is valid after each |
+| A last line break | No | Writers flush at the ends of rows |
+| `_SUCCESS` in a folder | No | `rsync` copies it before `part-0` |
+| A lease, which sees every local writer | No | A writer that died, or that appends with `>>`, has the file closed |
+
+The cost: a text file that is renamed in while no loader listens, or from another machine, now waits. `--assume-whole` restores that for those who can promise it.
+
+## Bad files
 
 A file is bad only by errors of its content (classes 22, 23, 0A and 54, a type mismatch, or being unreadable here). A missing table, a revoked right
 or a full disk is waited out, since setting a good file aside would stop the feed until somebody came.

@@ -4,6 +4,6 @@
 
 **Cause.** A file that may have been written in place is watched for growth after it is saved, but that list was only in memory.
 
-**Fix.** The list is a file in the watched folder, written before the delivery leaves `_loading`. The first half is still saved, which [cannot be helped](../limits-of-copies.md#no-fix-is-possible).
+**Fix.** At first the list became a file. It is gone now, since such a file is [no longer saved](watch-saves-half-a-file.md).
 
-**Test.** `IntakeTest.aFileThatGrowsAfterItWasSavedStopsTheOthersThoughAnotherLoaderSavedIt`.
+**Test.** `IntakeTest.aRenameCountsAfterARestartUnlessTheFileHasChanged`.

@@ -1,13 +1,11 @@
-# `load --watch` saved half of a file that another user or machine had paused over
+# `load --watch` saved half of a file that its writer had paused over
 
-**Found by** a model reviewing the limits.
+**Found by** a model reviewing the limits, and again in a container.
 
-**Cause.** A file that was quiet for a second, with no writer in sight, was taken for whole, even where no writer could have been seen.
+**Cause.** A file that was quiet for a second, with no writer in sight, was taken for whole. So was any whose ctime was past its mtime.
 
-**Fix, in part.** Such a file waits until it is renamed, if the system gave notice of a write under its name or the loader saw it change. A sequence that is exhausted also no longer sets a good delivery aside.
+**Fix.** The guesses are gone. A delivery [needs a proof](../watching-a-folder.md#knowing-that-a-file-is-whole): a rename that a loader saw, a marker file, or Parquet's end.
 
-**Left.** A file that was written while no loader ran, or in one burst from another machine, has the same times as one that was renamed in the tick of its last write. Making both wait would stall deliveries that follow the manual.
+**Cost.** A text file that is renamed in while no loader listens waits for its marker, or for `--assume-whole`.
 
-**Cost.** Another user who copies files straight into the folder must now rename them.
-
-**Tests.** `IntakeTest.whatAnotherUserWritesInPlaceWaitsUntilItIsRenamed`, `whatAnotherMachineWasSeenToWriteInPlaceIsNotSavedWhileItPauses` and `theClustersTroubleSetsNothingAside`. `halfOfAFileThatWasNeverSeenToGrowIsNotSaved` is expected to fail.
+**Tests.** `IntakeTest.halfOfAFileThatWasNeverSeenToGrowIsNotSaved` and `whatIsWrittenInPlaceHoldsBackLaterOnesUntilItIsMarkedOrRenamed`.

@@ -7,12 +7,13 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,18 +31,29 @@ class WatchTest extends OnCluster {
     watchers.clear();
   }
 
-  private void startWatcher(Path root, String table) throws IOException {
+  private void startWatcher(Path root, String table, String... options) throws IOException {
     String dir = cluster.folder().toString();
+    Stream<String> usual = Stream.of("load", table, "--watch", "in", "--label", table);
     watchers.add(
-        Run.builder(root, dir, "load", table, "--watch", "in", "--label", table)
+        Run.builder(root, dir, Stream.concat(usual, Stream.of(options)).toArray(String[]::new))
             .redirectOutput(Redirect.appendTo(root.resolve("log").toFile()))
             .start());
   }
 
   private static void deliver(Path root, String name, String text) throws IOException {
     Path file = Files.writeString(root.resolve("new"), text);
-    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
     Files.move(file, root.resolve("in").resolve(name));
+  }
+
+  /** For what may arrive while no loader listens. */
+  private static void mark(Path root, String name) throws IOException {
+    Files.createFile(root.resolve("in").resolve(name + ".done"));
+  }
+
+  private static void awaitNote(Path root, String words) throws Exception {
+    while (!Files.readString(root.resolve("log")).contains(words)) {
+      Thread.sleep(20);
+    }
   }
 
   private void await(Path root, String name) throws Exception {
@@ -70,6 +82,7 @@ class WatchTest extends OnCluster {
           IntStream.range(0, ROWS)
               .mapToObj(id -> id + ending)
               .collect(Collectors.joining("", "id,file\n", "")));
+      mark(root, file + ".csv");
       if (file % 8 == 7) {
         await(root, "_loaded/" + (file - 2) + ".csv");
         Thread.sleep(random.nextInt(60));
@@ -97,6 +110,28 @@ class WatchTest extends OnCluster {
   }
 
   @Test
+  void aLoaderThatStandsByVouchesForRenamesAndAnOptionForTheRest(@TempDir Path root)
+      throws Exception {
+    first.run("CREATE TABLE handed (id INT PRIMARY KEY)");
+    Files.createDirectory(root.resolve("in"));
+    Files.writeString(root.resolve("in/1.csv"), "id\n1\n");
+    startWatcher(root, "handed");
+    awaitNote(root, "1.csv waits");
+    startWatcher(root, "handed");
+    awaitNote(root, "stands by");
+    watchers.removeFirst().destroyForcibly();
+    deliver(root, "2.csv", "id\n2\n");
+    mark(root, "1.csv");
+    await(root, "_loaded/2.csv");
+
+    stopWatchers();
+    deliver(root, "3.csv", "id\n3\n");
+    startWatcher(root, "handed", "--assume-whole");
+    await(root, "_loaded/3.csv");
+    assertThat(first.rows("TABLE handed")).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
   void aBadFileIsSetAsideAndLaterOnesWaitForItsMending(@TempDir Path root) throws Exception {
     Files.createDirectory(root.resolve("in"));
     assertThat(Run.of(root, cluster.folder().toString(), "load", "held", "--watch", "in").failed())
@@ -106,9 +141,12 @@ class WatchTest extends OnCluster {
     deliver(root, "2.csv", "id,fee\n2,2\n1,two\n");
     deliver(root, "3.csv", "id,fee\n1,3\n");
     startWatcher(root, "held");
-    while (!Files.readString(root.resolve("log")).contains("files wait behind")) {
-      Thread.sleep(20);
+    awaitNote(root, "create the empty file in/1.csv.done");
+    assertThat(first.rows("TABLE held")).isEmpty();
+    for (String name : List.of("1.csv", "2.csv", "3.csv")) {
+      mark(root, name);
     }
+    awaitNote(root, "files wait behind");
     assertThat(root.resolve("in/_failed/2.csv.error")).content().contains("line 3, column fee");
     assertThat(first.rows("TABLE held")).containsExactly("1,1");
 

@@ -42,6 +42,9 @@ final class LoadCommand {
         --watch FOLDER     Stays running. Each file, or folder of files, that is renamed into FOLDER
                            becomes one delta, in the order of their names and exactly once, and
                            moves to _loaded. A bad one moves to _failed, and later ones wait.
+                           What no loader saw renamed in waits for an empty file NAME.done, unless
+                           it is a Parquet file.
+        --assume-whole     With --watch: nothing is ever written in place, so no file need wait.
         --label L          A label commits at most once. The default is a new one.
         --wait TIME        How long to retry while the table is busy, such as 30s.
         --replace          Makes the table equal to the files, storing only the differences.
@@ -75,6 +78,7 @@ final class LoadCommand {
   private final List<String> operands = new ArrayList<>();
   private final Target target = new Target();
   private @Nullable Path watched;
+  private boolean assumesWhole;
   private @Nullable String label;
   private int streams;
   private Load.Packing packing = Load.Packing.AUTO;
@@ -114,6 +118,7 @@ final class LoadCommand {
     switch (String.join("=", parts)) {
       case "--no-header" -> header = false;
       case "--replace" -> replace = true;
+      case "--assume-whole" -> assumesWhole = true;
       case "--as-written" -> asWritten = true;
       case "--trim" -> trim = true;
       case "--no-trim" -> trim = false;
@@ -209,6 +214,9 @@ final class LoadCommand {
     if (watched != null && (operands.size() != 1 || deltaBytes > 0)) {
       throw misuse("--watch takes a table, and neither files nor --delta-size");
     }
+    if (watched == null && assumesWhole) {
+      throw misuse("--assume-whole goes with --watch");
+    }
     if (watched == null && operands.size() < 2) {
       throw misuse("name a table and at least one file");
     }
@@ -249,7 +257,8 @@ final class LoadCommand {
       Thread.ofPlatform().daemon().start(() -> Cores.keepOff(spared));
     }
     if (watched != null) {
-      new Watcher(target::settings, watched, load, System.out::println, Main::tell).run();
+      new Watcher(target::settings, watched, load, assumesWhole, System.out::println, Main::tell)
+          .run();
     } else {
       System.out.println("delta " + Loader.load(settings, load, Main::tell));
     }

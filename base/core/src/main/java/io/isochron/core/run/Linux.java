@@ -89,11 +89,11 @@ public final class Linux {
     static final MethodHandle SET = function("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
   }
 
-  private static MethodHandle function(String name, MemoryLayout... arguments) {
+  static MethodHandle function(String name, MemoryLayout... arguments) {
     return function(name, FunctionDescriptor.of(JAVA_INT, arguments));
   }
 
-  private static MethodHandle function(String name, FunctionDescriptor signature) {
+  static MethodHandle function(String name, FunctionDescriptor signature) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
   }
@@ -289,7 +289,7 @@ public final class Linux {
     return (int) invoke(function, arguments) == 0;
   }
 
-  private static Object invoke(MethodHandle function, Object... arguments) {
+  static Object invoke(MethodHandle function, Object... arguments) {
     try {
       return function.invokeWithArguments(arguments);
     } catch (Throwable e) {

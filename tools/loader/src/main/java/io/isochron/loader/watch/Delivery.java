@@ -1,17 +1,15 @@
 package io.isochron.loader.watch;
 
 import io.isochron.config.TextFiles;
-import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.error.SqlState;
+import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -23,22 +21,40 @@ record Delivery(Path path) {
   private static final Pattern UNFINISHED =
       Pattern.compile("(?is).*(?:\\.(?:tmp|temp|part|partial|filepart|crdownload|_copying_)|~)");
 
+  private static final String MARKER = ".done";
+
+  /** PAR1. */
+  private static final int PARQUET_MAGIC = 0x50415231;
+
   String name() {
     return String.valueOf(path.getFileName());
   }
 
+  /** Whether it is no delivery, though it lies in the watched folder. */
+  boolean isIgnored() {
+    return isHidden() || isUnfinished() || isMarker();
+  }
+
+  private boolean isMarker() {
+    return name().endsWith(MARKER) && path.toFile().isFile() && path.toFile().length() == 0;
+  }
+
+  boolean hasBadName() {
+    return name().indexOf('\uFFFD') >= 0;
+  }
+
   /** As Hadoop and Spark name what is no data, such as _SUCCESS and .part-0.crc. */
-  boolean isHidden() {
+  private boolean isHidden() {
     return name().startsWith(".") || name().startsWith("_");
   }
 
-  boolean isUnfinished() {
+  private boolean isUnfinished() {
     return UNFINISHED.matcher(name()).matches();
   }
 
   /** The files to load, in the order of their names. */
   List<Path> files() {
-    if (name().indexOf('\uFFFD') >= 0) {
+    if (hasBadName()) {
       throw SqlState.INVALID_UTF8.error("the name " + path + " is not in UTF-8; give it another");
     }
     List<Path> files = parts();
@@ -72,34 +88,47 @@ record Delivery(Path path) {
     }
   }
 
-  /** Differs once anything has been written to it. Renaming it changes nothing. */
-  List<String> stamp() {
-    List<String> stamp = new ArrayList<>();
+  /** Differs once anything has been written to it. Moving it to another folder changes nothing. */
+  String stamp() {
+    StringBuilder stamp = new StringBuilder();
     for (Path file : Files.isReadable(path) ? parts() : List.<Path>of()) {
+      stamp.append(file.getFileName());
       try {
         BasicFileAttributes seen = Files.readAttributes(file, BasicFileAttributes.class);
-        stamp.add(file.getFileName() + " " + seen.size() + " " + seen.lastModifiedTime());
+        stamp.append(" " + seen.size() + " " + seen.lastModifiedTime() + "/");
       } catch (IOException e) {
-        stamp.add(file.getFileName() + " is unreadable");
+        stamp.append(" is unreadable/");
       }
     }
-    return stamp;
+    return stamp.append("end").toString();
   }
 
-  /** Zero if it is gone. */
-  long bytes() {
-    return LocalDisk.usedBytes(path);
+  Path marker() {
+    return path.resolveSibling(name() + MARKER);
   }
 
-  boolean isEmptyFolder() {
-    String[] entries = path.toFile().list();
-    return entries != null && entries.length == 0;
+  /** A marker that is older than a write was made for something else. */
+  boolean isMarked() {
+    File marker = marker().toFile();
+    return new Delivery(marker()).isMarker()
+        && Stream.concat(Stream.of(path), parts().stream())
+            .allMatch(it -> it.toFile().lastModified() <= marker.lastModified());
   }
 
-  /** A rename moves the time of the last change of status past that of the last write. */
-  boolean mayBeWrittenInPlace() throws IOException {
-    Map<String, Object> times =
-        Files.readAttributes(path, "unix:ctime,lastModifiedTime", LinkOption.NOFOLLOW_LINKS);
-    return times.values().stream().distinct().count() == 1;
+  /**
+   * Only Parquet has an end that no shorter file has. Text can stop after any row, and gzip and
+   * Zstandard after any member.
+   */
+  boolean provesItsEnd() throws IOException {
+    if (!Files.isRegularFile(path) || !Files.isReadable(path)) {
+      return false;
+    }
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      if (file.length() <= 3 * Integer.BYTES || file.readInt() != PARQUET_MAGIC) {
+        return false;
+      }
+      file.seek(file.length() - Integer.BYTES);
+      return file.readInt() == PARQUET_MAGIC;
+    }
   }
 }

@@ -59,9 +59,7 @@ final class Inbox {
   }
 
   private Optional<Delivery> least() throws IOException {
-    return entries(folder).stream()
-        .filter(entry -> !entry.isHidden() && !entry.isUnfinished())
-        .min(Delivery.BY_NAME);
+    return entries(folder).stream().filter(entry -> !entry.isIgnored()).min(Delivery.BY_NAME);
   }
 
   /** The error of a bad delivery that must be dealt with before this one may be loaded. */
@@ -90,7 +88,12 @@ final class Inbox {
 
   /** Takes a delivery out of the way of another of the same name, which would replace it. */
   Delivery begin(Delivery delivery) throws IOException {
-    return move(delivery, loading);
+    boolean isMarked = !delivery.hasBadName() && delivery.isMarked();
+    Delivery inHand = move(delivery, loading);
+    if (isMarked) {
+      Files.deleteIfExists(delivery.marker());
+    }
+    return inHand;
   }
 
   void finish(Delivery delivery) throws IOException {
@@ -98,10 +101,6 @@ final class Inbox {
       LocalDisk.syncFolder(failed);
     }
     move(delivery, loaded);
-  }
-
-  Delivery finished(String name) {
-    return new Delivery(loaded.resolve(name));
   }
 
   /** The error comes first, since it is what holds back later deliveries. */

@@ -6,10 +6,8 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.loader.load.Load;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,9 +17,6 @@ import java.util.Optional;
  * folder shows which delivery is in hand, and its label whether it is saved.
  */
 final class Intake {
-  /** How long a delivery that may have been written in place must stay as it is. */
-  static final Duration QUIET = Duration.ofSeconds(1);
-
   /** Loads files as one delta, at most once for a label. */
   interface Saver {
     /** {@code beforeCommit} may throw, and nothing is saved then. */
@@ -41,23 +36,23 @@ final class Intake {
   /** Through no fault of its content, so it is tried again. */
   record Delayed(String name, String problem) implements Outcome {}
 
-  private final DoubtfulDeliveries doubtful;
+  /** It may be only half written. */
+  record Unproven(Path path, Path marker) implements Outcome {}
+
   private final Inbox inbox;
   private final Path stateFile;
   private final Load options;
   private final Saver saver;
-  private final Runnable pause;
-  private final UnseenWriters unseen;
+  private final Renames renames;
+  private final boolean assumesWhole;
 
-  /** {@code pause} lets {@link #QUIET} pass. */
-  Intake(Path folder, Load options, Saver saver, Runnable pause, UnseenWriters unseen) {
+  Intake(Path folder, Load options, Saver saver, Renames renames, boolean assumesWhole) {
     inbox = new Inbox(folder);
     stateFile = folder.resolve(".isochron-watch");
-    doubtful = new DoubtfulDeliveries(folder.resolve(".isochron-doubtful"));
     this.options = options;
     this.saver = saver;
-    this.pause = pause;
-    this.unseen = unseen;
+    this.renames = renames;
+    this.assumesWhole = assumesWhole;
   }
 
   /** Throws if the folder belongs to another table or label. */
@@ -69,14 +64,9 @@ final class Intake {
   }
 
   Outcome step() throws IOException {
-    unseen.takeNotices();
     Optional<Delivery> unfinished = inbox.unfinished();
     if (unfinished.isPresent()) {
-      return load(unfinished.get(), true);
-    }
-    Optional<Outcome> grown = findGrown();
-    if (grown.isPresent()) {
-      return grown.get();
+      return load(unfinished.get(), unfinished.get().stamp());
     }
     Delivery next = inbox.first().orElse(null);
     if (next == null) {
@@ -86,47 +76,25 @@ final class Intake {
     if (obstacle.isPresent()) {
       return new HeldBack(obstacle.get());
     }
-    if (!next.mayBeWrittenInPlace()) {
-      return load(inbox.begin(next), false);
+    String stamp = next.stamp();
+    // What has a bad name is never read, only set aside.
+    if (!next.hasBadName() && !isWhole(next, stamp)) {
+      return new Unproven(next.path(), next.marker());
     }
-    List<String> stamp = next.stamp();
-    pause.run();
-    if (!next.stamp().equals(stamp)) {
-      unseen.sawChange(next);
-      return stillWritten(next);
-    }
-    if (unseen.mayStillWrite(next)) {
-      return new Delayed(
-          next.name(),
-          "another user or machine has written it in place, and may not have finished; once it is whole, rename it to a name that begins with a dot, and back");
-    }
-    if (next.isEmptyFolder() || Files.exists(next.path()) && OpenFiles.hasWriter(next.path())) {
-      return stillWritten(next);
-    }
-    return inbox.first().equals(Optional.of(next)) ? load(inbox.begin(next), true) : new Idle();
+    return next.stamp().equals(stamp) ? load(inbox.begin(next), stamp) : new Idle();
   }
 
-  /** A writer that cannot be seen from here may only have paused. */
-  private Optional<Outcome> findGrown() throws IOException {
-    for (DoubtfulDeliveries.Entry earlier : doubtful.all()) {
-      String name = earlier.name();
-      if (inbox.finished(name).bytes() > earlier.bytes()) {
-        String problem =
-            "%s has grown since delta %d saved its first %d bytes; check or revert that delta, and deliver the whole under a later name"
-                .formatted(name, earlier.delta(), earlier.bytes());
-        inbox.setAside(inbox.finished(name), problem);
-        doubtful.remove(name);
-        return Optional.of(new SetAside(name, problem, inbox.errorOf(name)));
-      }
-    }
-    return Optional.empty();
+  /** Neither a pause nor a file's times show that, since a writer may go on after any pause. */
+  private boolean isWhole(Delivery delivery, String stamp) throws IOException {
+    return assumesWhole
+        || renames.saw(delivery, stamp)
+        || delivery.isMarked()
+        || delivery.provesItsEnd();
   }
 
-  private Outcome load(Delivery delivery, boolean mayGrow) throws IOException {
+  private Outcome load(Delivery delivery, String stamp) throws IOException {
     WatchState state = state();
     String name = delivery.name();
-    List<String> stamp = delivery.stamp();
-    long bytes = delivery.bytes();
     long delta;
     try {
       delta =
@@ -139,11 +107,6 @@ final class Intake {
       return failed(delivery, stamp, new SQLException(e.getMessage(), e.state().code(), e));
     }
     state.after(name).write(stateFile);
-    if (mayGrow) {
-      doubtful.add(new DoubtfulDeliveries.Entry(delta, bytes, name));
-    } else {
-      doubtful.remove(name);
-    }
     inbox.finish(delivery);
     return new Saved(name, delta);
   }
@@ -158,9 +121,9 @@ final class Intake {
   }
 
   /** Only a label that has not committed gets this far, so a repeated delivery is not late. */
-  private static void requireFit(Delivery delivery, List<String> stamp, WatchState state) {
+  private static void requireFit(Delivery delivery, String stamp, WatchState state) {
     if (!delivery.stamp().equals(stamp)) {
-      throw SqlState.IO_ERROR.error(delivery.path() + " changed while it was read");
+      throw SqlState.IO_ERROR.error(changed(delivery));
     }
     if (Inbox.ORDER.compare(delivery.name(), state.last()) <= 0) {
       throw SqlState.BAD_COPY_FORMAT.error(
@@ -169,14 +132,10 @@ final class Intake {
     }
   }
 
-  private Outcome failed(Delivery delivery, List<String> stamp, SQLException failure)
-      throws IOException {
-    if (!delivery.stamp().equals(stamp)) {
-      pause.run();
-      return stillWritten(delivery);
-    }
-    String problem = Sql.describe(failure);
-    if (!isOfContent(failure)) {
+  private Outcome failed(Delivery delivery, String stamp, SQLException failure) throws IOException {
+    boolean hasChanged = !delivery.stamp().equals(stamp);
+    String problem = hasChanged ? changed(delivery) : Sql.describe(failure);
+    if (!hasChanged && !isOfContent(failure)) {
       return new Delayed(delivery.name(), problem);
     }
     problem = problem.replace(delivery.path().toString(), delivery.name());
@@ -184,10 +143,9 @@ final class Intake {
     return new SetAside(delivery.name(), problem, inbox.errorOf(delivery.name()));
   }
 
-  private static Outcome stillWritten(Delivery delivery) {
-    return new Delayed(
-        delivery.name(),
-        "it seems to be still being written; write a file or a folder under a name that begins with a dot, and rename it once it is whole");
+  private static String changed(Delivery delivery) {
+    return delivery.path()
+        + " was written to after it had been delivered; rename or mark a file only once it is whole";
   }
 
   /** Bad data, a broken constraint or limit, a type that does not fit, or an unreadable file. */

@@ -26,7 +26,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** {@code load --watch}: loads what is renamed into a folder, until its thread is interrupted. */
+/**
+ * {@code load --watch}: loads what is delivered whole to a folder, until its thread is interrupted.
+ */
 public final class Watcher {
   /** The folder is polled, since a network share gives no notice of another machine's renames. */
   private static final Duration POLL = Duration.ofMillis(20);
@@ -40,8 +42,7 @@ public final class Watcher {
   private final Load options;
   private final Consumer<String> results;
   private final Consumer<String> notes;
-  private final UnseenWriters unseen = new UnseenWriters(OpenFiles::showsWritersOf);
-  private final Intake intake;
+  private final boolean assumesWhole;
 
   /** Since the last delivery, so that trouble which lasts is told once. */
   private final Set<String> told = Collections.synchronizedSet(new HashSet<>());
@@ -51,12 +52,14 @@ public final class Watcher {
   /**
    * @param settings is asked before each load, since gateways come and go
    * @param options without files; its label, if any, begins that of each delivery
+   * @param assumesWhole whether the user has promised that nothing is written in place
    * @param results is given a line for each delta
    */
   public Watcher(
       Supplier<ConnectionSettings> settings,
       Path folder,
       Load options,
+      boolean assumesWhole,
       Consumer<String> results,
       Consumer<String> notes) {
     this.settings = settings;
@@ -64,7 +67,7 @@ public final class Watcher {
     this.options = options;
     this.results = results;
     this.notes = notes;
-    intake = new Intake(folder, options, this::save, () -> sleep(Intake.QUIET), unseen);
+    this.assumesWhole = assumesWhole;
   }
 
   /**
@@ -74,26 +77,34 @@ public final class Watcher {
     if (!Files.isDirectory(folder)) {
       throw SqlState.INVALID_PARAMETER.error(folder + " is not a folder; create or mount it");
     }
-    requireTable();
     for (boolean first = true; isRunning(); first = false) {
-      try (WatchLock lock =
-              WatchLock.take(
-                  folder.resolve(".isochron-watch.lock"),
-                  () -> notes.accept("another loader watches " + folder + "; this one stands by"));
-          var _ = unseen.listenTo(folder)) {
+      try (Listener listener = new Listener(folder, this::tellOnce)) {
         if (first) {
-          var _ = intake.state();
+          requireTable();
         }
-        notes.accept("watching " + folder);
-        while (isRunning() && lock.isValid()) {
-          step();
-        }
+        watch(new Intake(folder, options, this::save, listener.renames(), assumesWhole), first);
       } catch (IOException e) {
         IsochronException failure = TextFiles.failure("watch", folder, e);
         if (first) {
           throw failure;
         }
         retryAfter(failure.getMessage());
+      }
+    }
+  }
+
+  /** Returns once the folder or its lock has been replaced. */
+  private void watch(Intake intake, boolean first) throws IOException {
+    try (WatchLock lock =
+        WatchLock.take(
+            folder.resolve(".isochron-watch.lock"),
+            () -> notes.accept("another loader watches " + folder + "; this one stands by"))) {
+      if (first) {
+        var _ = intake.state();
+      }
+      notes.accept("watching " + folder);
+      while (isRunning() && lock.isValid()) {
+        step(intake);
       }
     }
   }
@@ -117,7 +128,7 @@ public final class Watcher {
     }
   }
 
-  private void step() {
+  private void step(Intake intake) {
     try {
       switch (intake.step()) {
         case Intake.Idle _ -> sleep(POLL);
@@ -133,6 +144,12 @@ public final class Watcher {
         }
         case Intake.HeldBack(Path error) -> {
           tellOnce("files wait behind " + error);
+          sleep(POLL_WHILE_HELD);
+        }
+        case Intake.Unproven(Path path, Path marker) -> {
+          tellOnce(
+              "%s waits, and later files with it: no loader saw it renamed into the folder as it is now, so it may be half written.%n  Once it is whole, create the empty file %s. If all files are renamed in, also while no loader runs or from another machine, use --assume-whole."
+                  .formatted(path, marker));
           sleep(POLL_WHILE_HELD);
         }
         case Intake.Delayed(String name, String problem) -> retryAfter(name + " waits: " + problem);

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.isochron.config.TextFiles;
+import io.isochron.core.run.FolderNotices;
 import io.isochron.loader.input.Dialect;
 import io.isochron.loader.load.Load;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,14 +24,15 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Against a ledger that commits each label once, as a cluster does. */
+@EnabledOnOs(OS.LINUX)
 class IntakeTest {
   private interface Event {
     void happen() throws IOException, SQLException;
@@ -45,14 +46,29 @@ class IntakeTest {
   private Path folder;
   private Load options = Load.of("t", List.of());
   private final Map<String, String> ledger = new LinkedHashMap<>();
-  private boolean seesWriters = true;
-  private final UnseenWriters unseen = new UnseenWriters(_ -> seesWriters);
+  private FolderNotices notices;
+  private boolean assumesWhole;
   private Event whileLoading = () -> {};
   private Event afterCommit = () -> {};
 
   @BeforeEach
   void makeFolder() throws IOException {
     folder = Files.createDirectory(root.resolve("in"));
+    notices = FolderNotices.of(folder).orElseThrow();
+  }
+
+  @AfterEach
+  void stopListening() {
+    notices.close();
+  }
+
+  private void restart() {
+    notices.close();
+    notices = FolderNotices.of(folder).orElseThrow();
+  }
+
+  private Intake intake(Load load) {
+    return new Intake(folder, load, this::save, new Renames(folder, notices::take), assumesWhole);
   }
 
   private long save(Load load, Runnable beforeCommit) throws SQLException {
@@ -78,7 +94,7 @@ class IntakeTest {
 
   /** Each step is a new process's first. */
   private Intake.Outcome step() throws IOException {
-    return new Intake(folder, options, this::save, () -> {}, unseen).step();
+    return intake(options).step();
   }
 
   private Intake.Outcome drain() throws IOException {
@@ -94,6 +110,14 @@ class IntakeTest {
     Files.move(file, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
   }
 
+  private void mark(String name) throws IOException {
+    Files.createFile(folder.resolve(name + ".done"));
+  }
+
+  private Intake.Outcome unproven(String name) {
+    return new Intake.Unproven(folder.resolve(name), folder.resolve(name + ".done"));
+  }
+
   @Test
   void whatWaitsIsLoadedByNameAndAFolderAsOne() throws IOException {
     deliver("3.csv", "c");
@@ -102,6 +126,7 @@ class IntakeTest {
     for (String name : List.of("2/y", "2/x", "2/_SUCCESS", "2/.x.crc", ".0", "_0", "0.csv.tmp")) {
       deliver(name, name);
     }
+    mark("2");
     assertThat(drain()).isEqualTo(new Intake.Idle());
     assertThat(ledger.values()).containsExactly("a", "2/x+2/y", "c");
     assertThat(folder.resolve("_loaded").toFile().list())
@@ -193,92 +218,106 @@ class IntakeTest {
   }
 
   @Test
-  void aFileThatGrowsIsSavedOnlyOnceItHasStopped() throws IOException {
+  void aFileThatGrowsWhileItIsReadIsSetAside() throws IOException {
     deliver("1", "a");
     whileLoading = () -> Files.writeString(folder.resolve("_loading/1"), "b", APPEND);
-    assertThat(step()).isInstanceOf(Intake.Delayed.class);
-    whileLoading = () -> {};
     drain();
-    assertThat(ledger.values()).containsExactly("ab");
+    assertThat(folder.resolve("_failed/1.error")).content().contains("was written to after");
+    assertThat(ledger).isEmpty();
   }
 
   @Test
-  void onlyAFileThatWasNeverRenamedIsWaitedFor() throws IOException {
-    List<String> pauses = new ArrayList<>();
-    Intake intake = new Intake(folder, options, this::save, () -> pauses.add("pause"), unseen);
-    deliver("1", "a");
-    Files.setLastModifiedTime(folder.resolve("1"), FileTime.fromMillis(0));
-    intake.step();
-    assertThat(pauses).isEmpty();
-    Files.writeString(folder.resolve("2"), "b");
-    intake.step();
-    assertThat(pauses).hasSize(1);
-  }
-
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void whatIsWrittenInPlaceWaitsForItsWriter() throws IOException {
-    try (OutputStream out = Files.newOutputStream(folder.resolve("1"))) {
-      assertThat(step()).isInstanceOf(Intake.Delayed.class);
-      out.write('a');
-      assertThat(step()).isInstanceOf(Intake.Delayed.class);
+  void whatIsWrittenInPlaceHoldsBackLaterOnesUntilItIsMarkedOrRenamed() throws IOException {
+    Path file = Files.createFile(folder.resolve("1"));
+    deliver("3", "c");
+    for (String more : List.of("", "half\n", "rest")) {
+      Files.writeString(file, more, APPEND);
+      assertThat(drain()).isEqualTo(unproven("1"));
     }
-    Files.createDirectory(folder.resolve("2"));
-    assertThat(drain()).isInstanceOf(Intake.Delayed.class);
+    Path several = Files.createDirectory(folder.resolve("2"));
+    deliver("2/_SUCCESS", ""); // As rsync copies it, before the parts.
+    mark("1");
+    assertThat(drain()).isEqualTo(unproven("2"));
     deliver("2/x", "b");
-    drain();
-    assertThat(ledger.values()).containsExactly("a", "b");
+    Files.move(Files.move(several, folder.resolve(".2")), several);
+    assertThat(drain()).isEqualTo(new Intake.Idle());
+    assertThat(ledger.values()).containsExactly("half\nrest", "b", "c");
+    assertThat(folder.resolve("1.done")).doesNotExist();
   }
 
   @Test
-  @EnabledOnOs(OS.LINUX)
-  void whatAnotherUserWritesInPlaceWaitsUntilItIsRenamed() throws Exception {
-    seesWriters = false;
-    try (var _ = unseen.listenTo(folder)) {
-      deliver("1", "a");
-      Path file = Files.writeString(folder.resolve("2"), "half");
-      while (!unseen.mayStillWrite(new Delivery(file))) {
-        Thread.sleep(1);
-      }
-      assertThat(drain()).isInstanceOf(Intake.Delayed.class);
-      Files.writeString(file, " and half", APPEND);
-      assertThat(drain()).isInstanceOf(Intake.Delayed.class);
-      while (new Delivery(file).mayBeWrittenInPlace()) {
-        Files.move(Files.move(file, folder.resolve(".2")), file);
-      }
-      drain();
-    }
-    assertThat(ledger.values()).containsExactly("a", "half and half");
-  }
-
-  @Test
-  void whatAnotherMachineWasSeenToWriteInPlaceIsNotSavedWhileItPauses() throws IOException {
-    seesWriters = false;
-    Path file = Files.writeString(folder.resolve("1"), "a");
-    Runnable writeMore = () -> assertDoesNotThrow(() -> Files.writeString(file, "b", APPEND));
-    new Intake(folder, options, this::save, writeMore, unseen).step();
-    assertThat(step()).isInstanceOf(Intake.Delayed.class);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "it has the times of a file that was renamed as soon as it was written",
-      withExceptions = AssertionError.class)
   void halfOfAFileThatWasNeverSeenToGrowIsNotSaved() throws IOException {
-    seesWriters = false;
-    Files.writeString(folder.resolve("1"), "half");
-    assertThat(step()).isInstanceOf(Intake.Delayed.class);
+    Path file = Files.writeString(folder.resolve("1"), "half");
+    restart();
+    assertThat(step()).isEqualTo(unproven("1"));
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0)); // The times of a renamed file.
+    restart();
+    assertThat(step()).isEqualTo(unproven("1"));
+    assumesWhole = true;
+    assertThat(step()).isInstanceOf(Intake.Saved.class);
   }
 
   @Test
-  void aFileThatGrowsAfterItWasSavedStopsTheOthersThoughAnotherLoaderSavedIt() throws IOException {
-    Files.writeString(folder.resolve("1"), "a");
+  void aRenameCountsAfterARestartUnlessTheFileHasChanged() throws IOException {
+    List.of("1", "2", "3").forEach(name -> assertDoesNotThrow(() -> deliver(name, name)));
     step();
-    Files.writeString(folder.resolve("_loaded/1"), "b", APPEND);
-    deliver("2", "c");
-    assertThat(step()).isInstanceOf(Intake.SetAside.class);
-    assertThat(folder.resolve("_failed/1.error")).content().contains("has grown");
-    assertThat(step()).isInstanceOf(Intake.HeldBack.class);
+    Files.writeString(folder.resolve("3"), "half", APPEND);
+    restart();
+    assertThat(drain()).isEqualTo(unproven("3"));
+    assertThat(ledger.values()).containsExactly("1", "2");
+  }
+
+  @Test
+  void aRenameSaysNothingOfWhatIsWrittenUnderThatNameLater() throws IOException {
+    deliver("1", "a");
+    Files.writeString(folder.resolve("1"), "half");
+    assertThat(step()).isEqualTo(unproven("1"));
+    deliver("1", "a");
+    drain();
+    deliver("2", "b");
+    step();
+    assertThat(folder.resolve(".isochron-renamed").toFile().list()).containsExactly("2");
+  }
+
+  @Test
+  void aWriteWhoseNoticeWasLostInAnOverflowIsNotTakenForARename() throws IOException {
+    deliver("1", "a");
+    Path noise = Files.createFile(folder.resolve(".noise"));
+    int kept =
+        Integer.parseInt(
+            Files.readAllLines(Path.of("/proc/sys/fs/inotify/max_queued_events")).getFirst());
+    for (int i = 0; i < kept / 4 + 1; i++) {
+      Files.move(Files.move(noise, folder.resolve(".other")), noise);
+    }
+    Files.writeString(folder.resolve("1"), "half");
+    assertThat(step()).isEqualTo(unproven("1"));
+    deliver("1", "whole");
+    assertThat(step()).isInstanceOf(Intake.Saved.class);
+  }
+
+  @Test
+  void aMarkerCountsOnlyIfItIsEmptyAndNoOlderThanTheLastWrite() throws IOException {
+    mark("1");
+    Files.setLastModifiedTime(folder.resolve("1.done"), FileTime.fromMillis(0));
+    assertThat(step()).isEqualTo(new Intake.Idle());
+    Files.writeString(folder.resolve("1"), "half");
+    assertThat(step()).isEqualTo(unproven("1"));
+    deliver("1.done", "rows");
+    assertThat(step()).isEqualTo(unproven("1"));
+    Files.delete(folder.resolve("1"));
+    drain();
+    assertThat(ledger.values()).containsExactly("rows");
+  }
+
+  @Test
+  void aParquetFileNeedsOnlyItsEnd() throws IOException {
+    Path file = Files.createFile(folder.resolve("1"));
+    for (String more : List.of("PAR1", "pages, footer", "PAR")) {
+      Files.writeString(file, more, APPEND);
+      assertThat(step()).isEqualTo(unproven("1"));
+    }
+    Files.writeString(file, "1", APPEND);
+    assertThat(step()).isInstanceOf(Intake.Saved.class);
   }
 
   @Test
@@ -288,6 +327,7 @@ class IntakeTest {
     deliver(longest, "bad");
     Files.createDirectory(folder.resolve("3"));
     deliver("3/b.csv.part", "half");
+    mark("3");
     deliver("4", "d");
     Files.delete(((Intake.HeldBack) drain()).error());
     assertThat(drain()).isInstanceOf(Intake.HeldBack.class);
@@ -314,8 +354,10 @@ class IntakeTest {
   void neitherNestedFoldersNorAnEmptyReplacementAreLoaded() throws IOException {
     options = new Load("t", List.of(), Dialect.of(true), null, Duration.ZERO, 0, true, 0);
     Files.createDirectories(folder.resolve("2/day=5"));
+    mark("2");
     assertThat(step()).isInstanceOf(Intake.SetAside.class);
     Files.createDirectories(folder.resolve("1/_temporary"));
+    mark("1");
     assertThat(step()).isInstanceOf(Intake.SetAside.class);
     assertThat(ledger).isEmpty();
   }
@@ -324,14 +366,12 @@ class IntakeTest {
   void aFolderKeepsToItsTableAndHasLabelsOfItsOwn() throws IOException {
     deliver("1", "a");
     drain();
-    assertThatThrownBy(
-            new Intake(folder, Load.of("u", List.of()), this::save, () -> {}, unseen)::state)
-        .hasMessageContaining("table \"t\"");
+    assertThatThrownBy(intake(Load.of("u", List.of()))::state).hasMessageContaining("table \"t\"");
     Files.writeString(folder.resolve(".isochron-watch"), "x", APPEND);
-    assertThatThrownBy(new Intake(folder, options, this::save, () -> {}, unseen)::state)
-        .hasMessageContaining("damaged");
+    assertThatThrownBy(intake(options)::state).hasMessageContaining("damaged");
 
     folder = Files.createDirectory(root.resolve("second"));
+    restart();
     deliver("1", "b");
     drain();
     assertThat(ledger.values()).containsExactly("a", "b");
