@@ -109,7 +109,7 @@ final class Queries {
               () -> false,
               conversation.memory().hold("a result"));
       names.addPortal("", portal);
-      run(portal, ALL_ROWS);
+      advance(portal, ALL_ROWS);
     }
   }
 
@@ -372,14 +372,23 @@ final class Queries {
       throw Session.aborted();
     }
     executing = name;
-    long limit = maxRows <= 0 ? ALL_ROWS : maxRows;
-    if (!portal.isStarted()) {
-      run(portal, limit);
-    } else if (portal.returnsRows()) {
-      fetch(portal, limit);
-    } else {
+    if (portal.isStarted() && !portal.returnsRows()) {
       throw SqlState.UNAVAILABLE.error("portal \"" + name + "\" cannot be run again");
     }
+    advance(portal, maxRows <= 0 ? ALL_ROWS : maxRows);
+  }
+
+  /** Every request of either protocol that runs or reads anything comes through here. */
+  private void advance(Portal portal, long limit) {
+    conversation.await(
+        session.admit(),
+        _ -> {
+          if (portal.isStarted()) {
+            fetch(portal, limit);
+          } else {
+            run(portal, limit);
+          }
+        });
   }
 
   private void run(Portal portal, long limit) {

@@ -69,6 +69,14 @@ public interface Session {
     return 0;
   }
 
+  /**
+   * Comes before each statement runs, and each time that a portal is to give more rows. If it
+   * fails, so does that request.
+   */
+  default CompletableFuture<Done> admit() {
+    return CompletableFuture.completedFuture(Done.DONE);
+  }
+
   /** A simple query is about to fail for its size, with any SAVEPOINT that it began with. */
   default void queryRefusedUnread() {}
 

@@ -95,7 +95,6 @@ record SessionControl(SessionState session) {
   }
 
   Result fetch(Statement.Fetch fetch) {
-    session.advisoryLocks().confirm();
     Cursors cursors = session.cursorsWith(fetch.cursor());
     return fetch.gives()
         ? cursors.fetch(fetch.cursor(), fetch.rows())

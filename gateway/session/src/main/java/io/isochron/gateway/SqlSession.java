@@ -128,6 +128,14 @@ public final class SqlSession implements Session {
     return name.isEmpty() ? null : session.cursorsWith(name).columns(name);
   }
 
+  /** A failed transaction reads nothing, and must be able to end while the catalog is away. */
+  @Override
+  public CompletableFuture<Done> admit() {
+    return session.advisoryLocks().holdsAny() && status() != Status.FAILED
+        ? session.advisoryLocks().confirmed()
+        : completedFuture(Done.DONE);
+  }
+
   @Override
   public void sent(IsochronException error) {
     session.cluster().traffic().countError(error.state());

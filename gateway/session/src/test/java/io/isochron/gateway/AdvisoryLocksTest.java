@@ -7,7 +7,9 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.SqlState;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,8 +167,34 @@ class AdvisoryLocksTest extends GatewayTest {
     refusesOnceItsLockIsLost("FETCH c");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT pg_advisory_unlock(1)", "SELECT 1", "SHOW max_wait"})
+  void norIsAnythingElseAnswered(String request) throws Exception {
+    one.run("SELECT pg_advisory_lock(1), pg_advisory_lock(1)");
+    refusesOnceItsLockIsLost(request);
+  }
+
+  @Test
+  void norDoesASuspendedPortalGoOn() throws Exception {
+    Sql holder = open(0, "");
+    holder.run("SELECT pg_advisory_lock(1)");
+    holder.connection().setAutoCommit(false);
+    try (Statement statement = holder.connection().createStatement()) {
+      statement.setFetchSize(1);
+      ResultSet rows = statement.executeQuery("TABLE " + table);
+      assertThat(rows.next()).isTrue();
+      loseLocksUnheard();
+      Sql.refused(SqlState.TERMINATED, rows::next);
+    }
+  }
+
   private void refusesOnceItsLockIsLost(String read) throws SQLException {
     assertThat(one.run(read)).isNotEmpty();
+    loseLocksUnheard();
+    one.refuses(SqlState.TERMINATED, read);
+  }
+
+  private static void loseLocksUnheard() {
     // The gateway has yet to hear of the loss, so nothing but the read can end the session.
     LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
     CatalogState held = catalog.state();
@@ -174,7 +202,6 @@ class AdvisoryLocksTest extends GatewayTest {
     Catalog other = SmallCluster.CATALOGS.getLast();
     markFirstGatewayDownAndUpThrough(other);
     catalog.show(held, other.state());
-    one.refuses(SqlState.TERMINATED, read);
   }
 
   @Test

@@ -1,12 +1,17 @@
 package io.isochron.gateway.locks;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Catalog.Scope;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.AdvisoryLock;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.settings.Settings;
 import io.isochron.pgwire.Client;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -134,7 +139,7 @@ public final class SessionLocks {
     if (lock == null || lock.bySession == 0) {
       return false;
     }
-    requireHeld(session.cluster().catalog().state());
+    confirm();
     lock.bySession--;
     releaseUnused();
     return true;
@@ -172,11 +177,33 @@ public final class SessionLocks {
         && held.values().stream().anyMatch(it -> it.sinceSavepoint != Held.NOT_BY_TRANSACTION);
   }
 
-  /** Refuses unless the catalog still has every lock of this session. It blocks if there is any. */
-  public void confirm() {
-    if (holdsAny()) {
-      requireHeld(session.fresh());
-    }
+  /** Fails unless the cluster still has every lock of this session. It does not block. */
+  public CompletableFuture<Done> confirmed() {
+    Cluster cluster = session.cluster();
+    Settings settings = session.settings();
+    // Without a majority a state has all that any gateway knows. A proof for tables can miss a
+    // loss.
+    CompletableFuture<CatalogState> latest =
+        cluster
+            .provenForPast(settings)
+            .thenCompose(
+                found ->
+                    found.scope() == Scope.TABLES
+                        ? cluster.fresh(settings)
+                        : CompletableFuture.completedFuture(found.state()));
+    return session
+        .cancellation()
+        .race(latest)
+        .thenApply(
+            state -> {
+              requireHeld(state);
+              return Done.DONE;
+            });
+  }
+
+  /** For an answer about a lock, which may have been lost since its statement began. */
+  private void confirm() {
+    Futures.join(confirmed());
   }
 
   /** Refuses if a state has taken a lock away, so that the client cannot act as if it had it. */
