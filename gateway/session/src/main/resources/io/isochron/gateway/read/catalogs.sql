@@ -86,12 +86,15 @@ create view pg_catalog.pg_type as
       when name ~ '(char|text|name)$' then 'S' else 'U' end as typcategory,
     false as typispreferred, true as typisdefined, ',' as typdelim, 0::oid as typrelid,
     element as typelem, array_type as typarray,
-    case when is_enum then 'enum_in' when element = 0 then name || 'in' else 'array_in' end
-      as typinput, 'i' as typalign,
+    stem || 'in' as typinput, stem || 'out' as typoutput, stem || 'recv' as typreceive,
+    stem || 'send' as typsend, 'i' as typalign,
     case when size < 0 then 'x' else 'p' end as typstorage, false as typnotnull,
     0::oid as typbasetype, -1 as typtypmod, 0 as typndims, 0::oid as typcollation,
     null::text as typdefault, null::text[] as typacl
-  from pg_catalog.isochron_types;
+  from (
+    select *, case when is_enum then 'enum_' when element <> 0 then 'array_'
+      when name ~ '^(numeric|date|time|interval|uuid|json)' then name || '_' else name end as stem
+    from pg_catalog.isochron_types) types;
 
 create view pg_catalog.pg_enum as
   select 3501::oid as tableoid, oid, type as enumtypid, place::real as enumsortorder,

@@ -37,6 +37,7 @@ insert into by_status select s, count(*) from bills group by s
 select s::text from by_status order by by_status.s
 select n from by_status where s = 'SENT'
 select s::text from by_status where s >= 'SENT'
+select typname::text, typinput::text, typoutput::text, typreceive::text, typsend::text from pg_type where (typreceive != 0 or typsend <> 0) and not typinput = 0 and typname in ('bool', 'int2', 'int8', 'numeric', 'float4', 'varchar', 'bpchar', 'text', '_text', 'date', 'time', 'timestamptz', 'interval', 'uuid', 'bytea', 'json', 'jsonb') order by 1;
 select typname::text, typtype::text, typcategory::text, nspname::text, pg_type_is_visible(t.oid), enumlabel::text from pg_type t join pg_namespace n on n.oid = typnamespace join pg_enum on enumtypid = t.oid where t.oid = 'status'::regtype order by enumsortorder
 select column_name::text, data_type::text, udt_name::text, column_default::text from information_schema.columns where table_name = 'bills' and table_schema = 'of_enums'
 select format_type(atttypid, atttypmod), to_regtype('"Role"') = atttypid, to_regtype('absent') is null from pg_attribute where attrelid = 'bills'::regclass and attnum > 0

@@ -67,7 +67,7 @@ final class Predicates {
     SqlKind kind = call.getKind();
     return switch (kind) {
       case EQUALS, NOT_EQUALS, LESS_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL ->
-          compare(comparison(kind), values(call, 0), values(call, 1));
+          compare(comparison(kind), call);
       case OTHER -> {
         boolean same = call.getOperator().getName().contains("not");
         yield compare(
@@ -167,7 +167,13 @@ final class Predicates {
             .filter(it -> it.symbol().equals(symbol))
             .findFirst()
             .orElseThrow();
-    return compare(comparison, values(call, 0), values(call, 1));
+    return compare(comparison, call);
+  }
+
+  private Expr compare(Comparison comparison, SqlCall call) {
+    List<Expr> left = values(call, 0);
+    List<Expr> right = FunctionColumns.rightSide(call, syntax, left, values(call, 1));
+    return compare(comparison, left, right);
   }
 
   Expr compare(Comparison comparison, Expr left, Expr right) {
