@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class Format {
   /** The newest format that this release reads and writes. */
-  public static final int CURRENT = 4;
+  public static final int CURRENT = 5;
 
   /** The oldest format that it writes. To come from an older one, a cluster stops all its nodes. */
   public static final int OLDEST_WRITTEN = 3;
