@@ -11,3 +11,20 @@
 **Test.** `CopiedClusterTest.aNodeThatStartsNeverTakesOnWhatASnapshotWroteAsTheServerWasSetBack`.
 
 **Cost.** A rename and a sync of the node's folder before each apply to a real server. Applies that run at once share the sync.
+
+## Replaced by signatures
+
+The notes are gone. Each apply now saves the writer's token in the step that raises the mark, and a node rebuilds a copy whose signature it has not made. That closes the case
+above, and saves a rename and a sync for each apply.
+
+| Other way | Why not |
+| --- | --- |
+| Refuse the write unless the token is there | ClickHouse cannot check within an insert |
+| An empty step, a look at the token, and then the write | Twice the inserts for small commits in ClickHouse |
+| Rebuild any copy whose last write was not confirmed | Every crash in mid-apply would cost a rebuild, and a table that is only in servers |
+| Compare a digest of what was sent with what is there | A delete of an absent key leaves no trace in PostgreSQL |
+
+A first version trusted any signature with a lower count than the oldest noted token. That token is its run's last, so a long run would have vouched for its snapshot. The node now notes
+how far it has forgotten.
+
+**Test.** `ServerContract.aDeltaThatASnapshotWroteBesideTheSharedTokenIsNotTheNodesOwn`, in every server.

@@ -21,9 +21,11 @@ import io.isochron.engine.server.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ final class ClickHouseStore implements Store {
   private static final byte[] PURGE_GOES_ON = {1};
 
   private final Table table;
+  private final Supplier<String> token;
 
   /** Held from reading {@link #head} until the insert that replaces it is done. */
   private final ReentrantLock chain = new ReentrantLock();
@@ -65,7 +68,8 @@ final class ClickHouseStore implements Store {
   private @Nullable Pages purging;
   private int mergesLeft;
 
-  private ClickHouseStore(Table table, Head head) {
+  private ClickHouseStore(Table table, Supplier<String> token, Head head) {
+    this.token = token;
     this.table = table;
     this.head = head;
   }
@@ -78,11 +82,11 @@ final class ClickHouseStore implements Store {
     rows.add(first, 1);
     table.create(origin.layout());
     table.insert(rows);
-    return new ClickHouseStore(table, first);
+    return new ClickHouseStore(table, () -> "", first);
   }
 
   static Store open(Table table) {
-    return new ClickHouseStore(table, table.head());
+    return new ClickHouseStore(table, () -> "", table.head());
   }
 
   @Override
@@ -107,7 +111,18 @@ final class ClickHouseStore implements Store {
 
   @Override
   public Store reportingWriter(Consumer<@Nullable String> seen) {
-    return new ClickHouseStore(new Table(table.http(), table.name(), table.writers(), seen), head);
+    return new ClickHouseStore(
+        new Table(table.http(), table.name(), table.writers(), seen), token, head);
+  }
+
+  @Override
+  public Store signingWith(Supplier<String> signer) {
+    return new ClickHouseStore(table, signer, head);
+  }
+
+  @Override
+  public Optional<String> signature() {
+    return Optional.of(table.head().signature()).filter(it -> !it.isEmpty());
   }
 
   @Override
@@ -125,7 +140,7 @@ final class ClickHouseStore implements Store {
 
   private void add(long previous, long delta, Layout layout, BatchCursor changes) {
     prepare(previous, layout);
-    add(layout, changes, last -> last.with(layout).applied(delta));
+    add(layout, changes, last -> last.with(layout).applied(delta, token.get()));
   }
 
   private void prepare(long previous, Layout wider) {
@@ -247,7 +262,7 @@ final class ClickHouseStore implements Store {
                   layout[0] = layout[0].withRest(batch.ids());
                   return batch;
                 }),
-        last -> last.with(layout[0]).applied(snapshot.delta()).purging(floor, floor));
+        last -> last.with(layout[0]).applied(snapshot.delta(), token.get()).purging(floor, floor));
     requireUnmoved();
   }
 

@@ -8,6 +8,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
+import io.isochron.core.bytes.Format;
 import io.isochron.engine.server.Layout;
 import io.isochron.engine.server.Mark;
 import java.security.SecureRandom;
@@ -26,41 +27,55 @@ import java.util.Arrays;
  * @param attempt what the changes of an apply are stamped with; an undone one's is not used again
  * @param unfinished whether there may be changes past the applied delta
  * @param bytes the size of all inserts so far, and so at least that of the changes
+ * @param signature the token of whoever wrote the applied delta, or empty
  */
 record Head(
-    int id, Mark mark, long purged, int attempt, boolean unfinished, long bytes, Layout layout) {
+    int id,
+    Mark mark,
+    long purged,
+    int attempt,
+    boolean unfinished,
+    long bytes,
+    String signature,
+    Layout layout) {
   private static final String KIND = "CHLA";
+  private static final int UNFINISHED = 1;
+  private static final int SIGNED = 2;
   private static final SecureRandom IDS = new SecureRandom();
 
   static Head origin(Layout layout) {
-    return new Head(0, new Mark(0, 0), 0, 0, false, 0, layout);
+    return new Head(0, new Mark(0, 0), 0, 0, false, 0, "", layout);
   }
 
   /** The same under a new id, for an insert of so many bytes. */
   Head next(long added) {
     int next = IDS.nextInt(1, Integer.MAX_VALUE);
-    return new Head(next, mark, purged, attempt, unfinished, bytes + added, layout);
+    return new Head(next, mark, purged, attempt, unfinished, bytes + added, signature, layout);
   }
 
-  Head applied(long delta) {
-    return new Head(id, new Mark(delta, mark.floor()), purged, attempt, false, bytes, layout);
+  /** Before format 5 a head has no room for a signature. */
+  Head applied(long delta, String token) {
+    String signed = Format.written() >= 5 ? token : "";
+    return new Head(
+        id, new Mark(delta, mark.floor()), purged, attempt, false, bytes, signed, layout);
   }
 
   Head applying() {
-    return new Head(id, mark, purged, attempt, true, bytes, layout);
+    return new Head(id, mark, purged, attempt, true, bytes, signature, layout);
   }
 
   Head undone() {
-    return new Head(id, mark, purged, attempt + 1, false, bytes, layout);
+    return new Head(id, mark, purged, attempt + 1, false, bytes, signature, layout);
   }
 
   Head purging(long floor, long done) {
     Mark raised = new Mark(mark.applied(), Math.max(mark.floor(), floor));
-    return new Head(id, raised, Math.max(purged, done), attempt, unfinished, bytes, layout);
+    return new Head(
+        id, raised, Math.max(purged, done), attempt, unfinished, bytes, signature, layout);
   }
 
   Head with(Layout wider) {
-    return new Head(id, mark, purged, attempt, unfinished, bytes, wider);
+    return new Head(id, mark, purged, attempt, unfinished, bytes, signature, wider);
   }
 
   boolean isSameAs(Head other) {
@@ -81,21 +96,29 @@ record Head(
     out.writeLong(mark.floor());
     out.writeLong(purged);
     out.writeInt(attempt);
-    out.writeByte(unfinished ? 1 : 0);
+    out.writeByte((unfinished ? UNFINISHED : 0) | (signature.isEmpty() ? 0 : SIGNED));
     out.writeLong(bytes);
+    if (!signature.isEmpty()) {
+      out.writeString(signature);
+    }
     out.write(layout.encode(KIND));
     return out.toArray();
   }
 
   static Head of(int id, long applied, byte[] rest) {
     ByteSource in = new ByteSource(rest);
+    Mark mark = new Mark(applied, in.readLong());
+    long purged = in.readLong();
+    int attempt = in.readInt();
+    int flags = in.readByte();
     return new Head(
         id,
-        new Mark(applied, in.readLong()),
+        mark,
+        purged,
+        attempt,
+        (flags & UNFINISHED) != 0,
         in.readLong(),
-        in.readInt(),
-        in.readByte() != 0,
-        in.readLong(),
+        (flags & SIGNED) != 0 ? in.readString() : "",
         Layout.decode(KIND, Arrays.copyOfRange(rest, in.position(), rest.length)));
   }
 }

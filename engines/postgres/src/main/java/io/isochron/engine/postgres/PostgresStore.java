@@ -1,5 +1,7 @@
 package io.isochron.engine.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -20,7 +22,9 @@ import io.isochron.engine.server.Store;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +45,12 @@ final class PostgresStore implements Store {
   private final Sessions sessions;
   private final Tables tables;
   private final WriterToken writer;
+  private final Supplier<String> token;
   private volatile Layout layout;
 
-  private PostgresStore(Sessions sessions, Tables tables, WriterToken writer, Layout layout) {
+  private PostgresStore(
+      Sessions sessions, Tables tables, WriterToken writer, Supplier<String> token, Layout layout) {
+    this.token = token;
     this.sessions = sessions;
     this.tables = tables;
     this.writer = writer;
@@ -66,7 +73,7 @@ final class PostgresStore implements Store {
         INSERT INTO %2$s (sys_key, sys_from, sys_to) VALUES ('', 0, 0)
         """
             .formatted(tables.current(), tables.history(), typed, publishable(tables));
-    PostgresStore store = new PostgresStore(sessions, tables, writer, layout);
+    PostgresStore store = new PostgresStore(sessions, tables, writer, () -> "", layout);
     return sessions.write(
         session -> {
           session.execute(script);
@@ -90,7 +97,7 @@ final class PostgresStore implements Store {
     }
     Layout layout = Layout.decode(LAYOUT_KIND, found.getFirst());
     sessions.read(Retyped.of(tables, layout)::requireNone);
-    return new PostgresStore(sessions, tables, writer, layout);
+    return new PostgresStore(sessions, tables, writer, () -> "", layout);
   }
 
   /** A published table with no unique index refuses UPDATE and DELETE without this. */
@@ -107,7 +114,22 @@ final class PostgresStore implements Store {
 
   @Override
   public Store reportingWriter(Consumer<@Nullable String> seen) {
-    return new PostgresStore(sessions, tables, new WriterToken(writer.table(), seen), layout);
+    return new PostgresStore(
+        sessions, tables, new WriterToken(writer.table(), seen), token, layout);
+  }
+
+  @Override
+  public Store signingWith(Supplier<String> signer) {
+    return new PostgresStore(sessions, tables, writer, signer, layout);
+  }
+
+  @Override
+  public Optional<String> signature() {
+    String select = "SELECT sys_rest FROM " + tables.history() + " WHERE " + Tables.IS_MARK;
+    return sessions.read(session -> session.query(select)).stream()
+        .map(it -> new String(it, UTF_8))
+        .filter(it -> !it.isEmpty())
+        .findFirst();
   }
 
   @Override
@@ -162,9 +184,9 @@ final class PostgresStore implements Store {
     sessions.write(
         session -> {
           // First, so that it waits for an earlier try that the server is still working on.
-          advance(session, tables.current(), previous, delta);
+          advance(session, previous, delta);
           rows.run(session);
-          advance(session, tables.history(), previous, delta);
+          advanceHistory(session, previous, delta);
           // By now it has locks that keep out any change of type.
           Retyped.of(tables, layout).requireNone(session);
           return delta;
@@ -228,9 +250,8 @@ final class PostgresStore implements Store {
                 batch.without(ColumnIds.SYS_TO).filter(row -> to.get(row) == ColumnIds.CURRENT));
           }
           save(session, layout, 0);
-          for (String table : tables.both()) {
-            advance(session, table, 0, snapshot.delta());
-          }
+          advance(session, 0, snapshot.delta());
+          advanceHistory(session, 0, snapshot.delta());
           raiseFloor(session, snapshot.historyFloor());
           return snapshot;
         });
@@ -293,26 +314,31 @@ final class PostgresStore implements Store {
   }
 
   private void save(Session session, Layout saved, long applied) throws SQLException {
-    setMark(session, tables.current(), "sys_rest = ?", saved.encode(LAYOUT_KIND), "=", applied);
+    setMark(session, tables.current(), "sys_rest = ?", "=", saved.encode(LAYOUT_KIND), applied);
   }
 
-  private static void advance(Session session, String table, long previous, long delta)
-      throws SQLException {
-    setMark(session, table, "sys_from = ?", delta, "=", previous);
+  private void advance(Session session, long previous, long delta) throws SQLException {
+    setMark(session, tables.current(), "sys_from = ?", "=", delta, previous);
+  }
+
+  private void advanceHistory(Session session, long previous, long delta) throws SQLException {
+    byte[] signature = token.get().getBytes(UTF_8);
+    setMark(
+        session, tables.history(), "sys_from = ?, sys_rest = ?", "=", delta, signature, previous);
   }
 
   private void raiseFloor(Session session, long floor) throws SQLException {
-    setMark(session, tables.history(), "sys_to = greatest(sys_to, ?)", floor, ">=", floor);
+    setMark(session, tables.history(), "sys_to = greatest(sys_to, ?)", ">=", floor, floor);
   }
 
-  /** Changes a table's mark, which must compare so with a delta. */
+  /** Changes a table's mark, which must compare so with the delta that ends the values. */
   private static void setMark(
-      Session session, String table, String change, Object value, String comparison, long delta)
+      Session session, String table, String change, String comparison, Object... values)
       throws SQLException {
     String update =
         "UPDATE %s SET %s WHERE %s AND sys_from %s ?"
             .formatted(table, change, Tables.IS_MARK, comparison);
-    if (session.update(update, value, delta) != 1) {
+    if (session.update(update, values) != 1) {
       throw Mark.moved();
     }
   }

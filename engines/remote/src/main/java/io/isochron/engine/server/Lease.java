@@ -28,6 +28,9 @@ public final class Lease {
   /** An empty file, made once the server has been seen to keep a token. */
   private static final String KEPT = PREFIX + "kept";
 
+  /** With a count, the name of an empty file: some own tokens up to it are no longer noted. */
+  private static final String FORGOTTEN = PREFIX + "forgotten.";
+
   private static final int MOST_RUNS = 256;
 
   private final Disk disk;
@@ -36,6 +39,10 @@ public final class Lease {
   /** The last token of each run, the latest first. */
   private volatile List<String> own;
 
+  /** {@link #own} as this run found it. */
+  private final List<String> inherited;
+
+  private final long forgottenBefore;
   private volatile boolean kept;
 
   /** A folder that was emptied takes over whatever its node had. */
@@ -45,6 +52,10 @@ public final class Lease {
     this.disk = disk;
     run = HexFormat.of().toHexDigits(random.nextLong());
     own = noted();
+    inherited = own;
+    forgottenBefore = forgotten();
+    // Format 4 noted in such files how far each copy was written, and they would now fall behind.
+    disk.list().stream().filter(name -> name.startsWith("written.")).forEach(disk::delete);
     kept = disk.list().contains(KEPT);
     isNew = own.isEmpty() && new Claims(disk).copies().isEmpty();
   }
@@ -98,7 +109,7 @@ public final class Lease {
   /** From now on, a server that is set back to an earlier run's token is taken for another's. */
   void forgetEarlierRuns() {
     own = List.of(own.getFirst());
-    noted().stream().filter(it -> !own.contains(it)).forEach(it -> disk.delete(PREFIX + it));
+    deleteAllButOwn(noted());
     disk.sync();
   }
 
@@ -114,9 +125,23 @@ public final class Lease {
     if (token == null) {
       return !kept;
     }
-    return token.matches(TOKEN)
-        && (isNew
-            || own.stream().anyMatch(last -> sameRun(last, token) && count(token) <= count(last)));
+    return token.matches(TOKEN) && (isNew || isAmong(own, token));
+  }
+
+  /** The token of the last renewal. */
+  String latest() {
+    return own.getFirst();
+  }
+
+  /** Whether a write with this signature may be the node's own, as any from a forgotten run may. */
+  boolean mayHaveSigned(String signature) {
+    return vouchesFor(signature)
+        || signature.matches(TOKEN)
+            && (isAmong(inherited, signature) || count(signature) <= forgottenBefore);
+  }
+
+  private static boolean isAmong(List<String> lastOfRuns, String token) {
+    return lastOfRuns.stream().anyMatch(it -> sameRun(it, token) && count(token) <= count(it));
   }
 
   private static @Nullable String read(Server server) {
@@ -149,14 +174,34 @@ public final class Lease {
   private void note(String token) {
     create(PREFIX + token);
     List<String> all = noted();
-    List<String> needed =
+    own =
         all.stream()
             .filter(it -> it.equals(token) || !sameRun(it, token))
             .limit(MOST_RUNS)
             .toList();
-    own = needed;
     isNew = false;
-    all.stream().filter(it -> !needed.contains(it)).forEach(it -> disk.delete(PREFIX + it));
+    deleteAllButOwn(all);
+  }
+
+  private void deleteAllButOwn(List<String> tokens) {
+    for (String token : tokens) {
+      if (!isAmong(own, token) && count(token) > forgotten()) {
+        String before = FORGOTTEN + forgotten();
+        create(FORGOTTEN + count(token));
+        disk.list().stream().filter(before::equals).forEach(disk::delete);
+      }
+      if (!own.contains(token)) {
+        disk.delete(PREFIX + token);
+      }
+    }
+  }
+
+  private long forgotten() {
+    return disk.list().stream()
+        .filter(name -> name.matches(FORGOTTEN + "\\d{1,18}"))
+        .mapToLong(name -> Long.parseLong(name.substring(FORGOTTEN.length())))
+        .max()
+        .orElse(0);
   }
 
   private void create(String name) {

@@ -3,7 +3,6 @@ package io.isochron.engine.server;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.StoredRow;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Aggregation;
@@ -26,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * node leaves all of it alone and goes to a new one, where its copies are found lost and rebuilt.
  *
  * <p>The server may be set back at any moment, and then take the other's rows. So each read gets
- * the token together with its rows, and each apply is followed by a look at it.
+ * the token together with its rows, and each apply is followed by a look at it. A write that lands
+ * between two looks shows whose it is by its {@link Store#signature}.
  */
 final class LeasedServer implements Server {
   private static final long PATIENCE_SECONDS = 60;
@@ -47,15 +47,13 @@ final class LeasedServer implements Server {
   /** The latest delta that any copy has been given. */
   private final AtomicLong toCover = new AtomicLong();
 
-  private final WrittenDeltas written;
   private final SharedStep looks = new SharedStep();
   private final SharedStep renewals = new SharedStep();
 
   /** {@code elsewhere} records a new namespace as the node's, and gives a client for it. */
-  LeasedServer(Server first, Lease lease, WrittenDeltas written, Supplier<Server> elsewhere) {
+  LeasedServer(Server first, Lease lease, Supplier<Server> elsewhere) {
     clients.add(first);
     this.lease = lease;
-    this.written = written;
     this.elsewhere = elsewhere;
   }
 
@@ -147,19 +145,18 @@ final class LeasedServer implements Server {
   @Override
   public Store create(Generation generation, Schema schema) {
     Server server = renewed();
-    return new LeasedStore(server, generation, server.create(generation, schema));
+    return new LeasedStore(server, server.create(generation, schema));
   }
 
   @Override
   public Store open(Generation generation) {
     Server server = current();
-    return new LeasedStore(server, generation, server.open(generation));
+    return new LeasedStore(server, server.open(generation));
   }
 
   @Override
   public void drop(Generation generation) {
     renewed().drop(generation);
-    written.forget(generation);
   }
 
   @Override
@@ -191,7 +188,6 @@ final class LeasedServer implements Server {
 
   private final class LeasedStore implements Store {
     private final Server server;
-    private final Generation generation;
     private final Store store;
 
     /** The floor that the last purge was for. */
@@ -200,10 +196,9 @@ final class LeasedServer implements Server {
     /** Whether a read has met a token that is not the node's own. */
     private volatile boolean sawAnother;
 
-    LeasedStore(Server server, Generation generation, Store store) {
-      this.generation = generation;
+    LeasedStore(Server server, Store store) {
       this.server = server;
-      this.store = store.reportingWriter(this::saw);
+      this.store = store.reportingWriter(this::saw).signingWith(lease::latest);
     }
 
     private void saw(@Nullable String token) {
@@ -231,7 +226,7 @@ final class LeasedServer implements Server {
     @Override
     public Mark mark() {
       Mark mark = checked(store.mark());
-      if (!written.reach(generation, mark.applied())) {
+      if (!store.signature().map(lease::mayHaveSigned).orElse(true)) {
         throw SqlState.DAMAGED.error("its server has a delta that this node has not written there");
       }
       return mark;
@@ -251,15 +246,7 @@ final class LeasedServer implements Server {
 
     private void covering(long delta, Runnable write) {
       cover(delta);
-      long before = written.raise(generation, delta);
-      try {
-        write.run();
-      } catch (IsochronException e) {
-        if (Mark.isMoved(e)) {
-          written.set(generation, before);
-        }
-        throw e;
-      }
+      write.run();
       cover(delta);
     }
 
@@ -280,7 +267,6 @@ final class LeasedServer implements Server {
 
     @Override
     public void fill(Snapshot snapshot, BatchCursor versions) {
-      var _ = written.raise(generation, snapshot.delta());
       store.fill(snapshot, versions);
     }
 

@@ -24,10 +24,6 @@ public record Mark(long applied, long floor) {
     return SqlState.NODE_UNREACHABLE.error(MOVED);
   }
 
-  static boolean isMoved(IsochronException failure) {
-    return MOVED.equals(failure.getMessage());
-  }
-
   /** The error for a store whose mark is missing. It is then rebuilt. */
   public static IsochronException lost() {
     return SqlState.DAMAGED.error("its server has lost the copy");

@@ -68,7 +68,6 @@ public final class ServerEngine implements Engine {
         new LeasedServer(
             clients.apply(home.namespace()),
             new Lease(disk, random),
-            new WrittenDeltas(disk),
             () -> clients.apply(Home.leave(disk, node, random.nextLong())));
     String name = namespace(disk.clusterId(), node);
     FirstNamespace first = new FirstNamespace(clients, name, secretsFolder);

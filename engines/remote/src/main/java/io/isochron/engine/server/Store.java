@@ -9,7 +9,9 @@ import io.isochron.engine.Copy;
 import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,19 @@ public interface Store {
    */
   default Store reportingWriter(Consumer<@Nullable String> seen) {
     return this;
+  }
+
+  /**
+   * A store to use in place of this new one, which saves the writer's token in the very step that
+   * raises its applied delta. One in a server that keeps a token must do so.
+   */
+  default Store signingWith(Supplier<String> token) {
+    return this;
+  }
+
+  /** The token that was saved with the applied delta, if any was. */
+  default Optional<String> signature() {
+    return Optional.empty();
   }
 
   /**

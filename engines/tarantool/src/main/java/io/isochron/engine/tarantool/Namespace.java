@@ -57,7 +57,7 @@ final class Namespace implements Server {
   }
 
   private Store store(Generation generation) {
-    return new TarantoolStore(requests, prefix + generation, writer, _ -> {});
+    return new TarantoolStore(requests, prefix + generation, writer, _ -> {}, () -> "");
   }
 
   @Override

@@ -28,6 +28,7 @@ final class Steps {
   private final Requests requests;
   private final String space;
   private final long applied;
+  private final String signature;
   private final String name = Long.toHexString(NAMES.nextLong());
   private final ByteSink scratch = new ByteSink();
 
@@ -38,7 +39,8 @@ final class Steps {
   private String last = AT_REST;
   private long count;
 
-  Steps(Requests requests, String space, long applied) {
+  Steps(Requests requests, String space, long applied, String signature) {
+    this.signature = signature;
     this.requests = requests;
     this.space = space;
     this.applied = applied;
@@ -73,7 +75,7 @@ final class Steps {
   private void send(long thenApplied, String next) {
     Value changes = ValueFactory.newArray(unsent);
     List<Value> unfinished =
-        requests.write("add", space, applied, last, thenApplied, next, changes);
+        requests.write("add", space, applied, last, thenApplied, next, changes, signature);
     if (!unfinished.isEmpty()) {
       undo(Requests.text(unfinished.getFirst()));
       send(thenApplied, next);

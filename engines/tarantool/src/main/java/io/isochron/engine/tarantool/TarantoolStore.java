@@ -18,7 +18,9 @@ import io.isochron.engine.server.Mark;
 import io.isochron.engine.server.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.msgpack.value.Value;
@@ -28,9 +30,14 @@ import org.msgpack.value.Value;
  *
  * @param writerSpace where the namespace has its token
  * @param writerSeen is told the token at each read
+ * @param token signs each apply
  */
 record TarantoolStore(
-    Requests requests, String space, String writerSpace, Consumer<@Nullable String> writerSeen)
+    Requests requests,
+    String space,
+    String writerSpace,
+    Consumer<@Nullable String> writerSeen,
+    Supplier<String> token)
     implements Store {
   /** The reply to a read begins with the applied delta, the floor and the token. */
   private static final int HEAD = 3;
@@ -41,14 +48,25 @@ record TarantoolStore(
   }
 
   private Mark markOf(List<Value> reply) {
-    String token = Requests.text(reply.get(2));
-    writerSeen.accept(token.isEmpty() ? null : token);
+    String writer = Requests.text(reply.get(2));
+    writerSeen.accept(writer.isEmpty() ? null : writer);
     return new Mark(Requests.number(reply.get(0)), Requests.number(reply.get(1)));
   }
 
   @Override
   public Store reportingWriter(Consumer<@Nullable String> seen) {
-    return new TarantoolStore(requests, space, writerSpace, seen);
+    return new TarantoolStore(requests, space, writerSpace, seen, token);
+  }
+
+  @Override
+  public Store signingWith(Supplier<String> signer) {
+    return new TarantoolStore(requests, space, writerSpace, writerSeen, signer);
+  }
+
+  @Override
+  public Optional<String> signature() {
+    return Optional.of(Requests.text(requests.lookup("signature", space).getFirst()))
+        .filter(it -> !it.isEmpty());
   }
 
   @Override
@@ -62,7 +80,7 @@ record TarantoolStore(
   }
 
   private void add(long previous, long delta, BatchCursor changes) {
-    Steps steps = new Steps(requests, space, previous);
+    Steps steps = new Steps(requests, space, previous, token.get());
     changes.forEach(steps::add);
     steps.finish(delta);
   }

@@ -1,6 +1,7 @@
 -- Every request of a node. A copy is one space, ordered by its first two fields:
 --
---   {'', 0, VERSION, applied, floor, step}   the mark; step names the last of an unfinished apply
+--   {'', 0, VERSION, applied, floor, step, signature}
+--                                            the mark; step names the last of an unfinished apply
 --   {'', n, bytes}                           a piece of some large values
 --   {key, delta, values[, first, last]}      a new version, and the pieces that its values go on in
 --   {key, delta}                             a delete
@@ -27,8 +28,13 @@ local function copy(name)
   return space, mark[4], mark[5], mark[6]
 end
 
-local function set_mark(space, applied, floor, step)
-  space:replace({'', 0, VERSION, applied, floor, step})
+local function signature(space)
+  local mark = space:get(MARK)
+  return mark and mark[7] or ''
+end
+
+local function set_mark(space, applied, floor, step, signed)
+  space:replace({'', 0, VERSION, applied, floor, step, signed or signature(space)})
 end
 
 local function token(name)
@@ -74,6 +80,10 @@ local function remove(space, tuple)
 end
 
 reads.writer = token
+
+function reads.signature(name)
+  return signature((copy(name)))
+end
 
 function reads.list(prefix)
   local names = {}
@@ -172,7 +182,7 @@ end
 
 -- One step of an apply, which counts only straight after the step that it names. If that is none,
 -- but an earlier apply is unfinished, it only answers with that one's last step.
-function writes.add(name, expected, after, then_applied, next_step, changes)
+function writes.add(name, expected, after, then_applied, next_step, changes, signed)
   local space, applied, floor, step = copy(name)
   if applied == expected and after == AT_REST and step ~= AT_REST then
     return step
@@ -190,7 +200,7 @@ function writes.add(name, expected, after, then_applied, next_step, changes)
       space:replace(tuple)
     end
   end
-  set_mark(space, then_applied, floor, next_step)
+  set_mark(space, then_applied, floor, next_step, next_step == AT_REST and signed)
 end
 
 -- Looks at so many keys from one on, and removes those of their tuples that a function names.

@@ -26,7 +26,7 @@ import redis.clients.jedis.Protocol.Command;
  */
 record Script(
     Connections connections, String key, String writerKey, Consumer<@Nullable String> writerSeen) {
-  /** The step of a copy in which no apply is unfinished. */
+  /** Begins the step of a copy in which no apply is unfinished. Its signature may follow. */
   static final String AT_REST = "-";
 
   /** The most members in one request, which holds up all of the server's other clients. */

@@ -44,8 +44,8 @@ final class Steps {
     send();
   }
 
-  void finish(long delta) {
-    step("add", delta, Script.AT_REST);
+  void finish(long delta, String signature) {
+    step("add", delta, Script.AT_REST + signature);
     send();
   }
 

@@ -16,13 +16,19 @@ import io.isochron.engine.server.Mark;
 import io.isochron.engine.server.Store;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One copy, as one sorted set of {@link Members}. */
-record ValkeyStore(Script script) implements Store {
+record ValkeyStore(Script script, Supplier<String> token) implements Store {
   private static final BytesVector NO_KEYS = new BytesVector(0);
+
+  ValkeyStore(Script script) {
+    this(script, () -> "");
+  }
 
   @Override
   public Mark mark() {
@@ -32,7 +38,19 @@ record ValkeyStore(Script script) implements Store {
   @Override
   public Store reportingWriter(Consumer<@Nullable String> seen) {
     return new ValkeyStore(
-        new Script(script.connections(), script.key(), script.writerKey(), seen));
+        new Script(script.connections(), script.key(), script.writerKey(), seen), token);
+  }
+
+  @Override
+  public Store signingWith(Supplier<String> signer) {
+    return new ValkeyStore(script, signer);
+  }
+
+  @Override
+  public Optional<String> signature() {
+    return Optional.of(script.last(0, NO_KEYS).step())
+        .filter(step -> step.startsWith(Script.AT_REST) && !step.equals(Script.AT_REST))
+        .map(step -> step.substring(Script.AT_REST.length()));
   }
 
   @Override
@@ -48,11 +66,11 @@ record ValkeyStore(Script script) implements Store {
   private void add(long previous, long delta, BatchCursor changes) {
     String step = script.last(0, NO_KEYS).step();
     Steps steps = new Steps(script, previous, step);
-    if (!step.equals(Script.AT_REST)) {
+    if (!step.startsWith(Script.AT_REST)) {
       undoAfter(previous, steps);
     }
     changes.forEach(batch -> steps.add(members(batch)));
-    steps.finish(delta);
+    steps.finish(delta, token.get());
   }
 
   /** An unfinished delta may be one that a recovery of the catalog has since lost. */

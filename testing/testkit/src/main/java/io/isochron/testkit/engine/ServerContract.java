@@ -333,6 +333,46 @@ public abstract class ServerContract extends EngineContract {
     }
   }
 
+  /**
+   * The server is set back between the snapshot's look at the token and its write. The original has
+   * sent that delta too, and neither lives to look again.
+   */
+  @Test
+  void aDeltaThatASnapshotWroteBesideTheSharedTokenIsNotTheNodesOwn(@TempDir Path folder)
+      throws IOException {
+    UUID cluster = UUID.randomUUID();
+    AtomicReference<String> namespace = new AtomicReference<>();
+    Function<String, Server> clients =
+        name -> {
+          namespace.set(name);
+          return plugin().client(ServerUrl.parse(url()), name);
+        };
+    Function<String, ServerEngine> start =
+        name -> ServerEngine.ofNode(clients, new LocalDisk(folder.resolve(name), cluster), "n", 1);
+    String shared;
+    try (ServerEngine original = start.apply("original");
+        Copy copy = original.open(Trial.ID);
+        Server bare = clients.apply(namespace.get())) {
+      NumberedRows.apply(copy, NumberedRows.upserts(LongStream.range(0, 10)));
+      assumeTrue(bare.writer().isPresent(), "this server keeps no token");
+      shared = bare.writer().orElseThrow();
+      Tools.run(folder, List.of("cp", "-a", "original", "snapshot"));
+      Runnable setBack = backUp(namespace.get());
+      NumberedRows.apply(copy, NumberedRows.upserts(LongStream.range(10, 15)));
+      setBack.run();
+    }
+    try (ServerEngine snapshot = start.apply("snapshot");
+        Copy copy = snapshot.open(Trial.ID);
+        Server bare = clients.apply(namespace.get())) {
+      NumberedRows.apply(copy, NumberedRows.upserts(LongStream.range(10, 20)));
+      assertThat(bare.replaceWriter(bare.writer().orElseThrow(), shared)).isTrue();
+    }
+    try (ServerEngine original = start.apply("original")) {
+      assertThatThrownBy(() -> original.open(Trial.ID))
+          .hasMessageContaining("a delta that this node has not written");
+    }
+  }
+
   /** Nothing tells a snapshot of whole disks from them, so it has the node's claims and tokens. */
   @Test
   void ofANodeAndItsSnapshotOnlyTheFirstToWriteKeepsTheCopy(@TempDir Path folder)
