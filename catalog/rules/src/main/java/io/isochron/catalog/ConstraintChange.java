@@ -1,5 +1,6 @@
 package io.isochron.catalog;
 
+import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.Constraint;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,10 @@ public sealed interface ConstraintChange {
   record Rename(String from, String to) implements ConstraintChange {}
 
   record Validate(String name) implements ConstraintChange {}
+
+  /** Turns a foreign key on, as a validated one, or off. */
+  @Since(5)
+  record Enforce(String name, boolean enforced) implements ConstraintChange {}
 
   /** Gives a column a constant default, a computed one, or none. */
   record SetDefault(String column, @Nullable String constant, @Nullable ComputedDefault computed)

@@ -39,7 +39,7 @@ class ConstraintAgreementTest extends GatewayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"constraints.sql", "posting.sql"})
+  @ValueSource(strings = {"constraints.sql", "posting.sql", "unenforced.sql"})
   void eachStatementOfTheScriptGivesTheSameAnswer(String file) throws IOException, SQLException {
     SoftAssertions all = new SoftAssertions();
     try (Connection postgres = inOwnSchema();

@@ -1,5 +1,6 @@
 package io.isochron.core.schema;
 
+import io.isochron.core.bytes.Since;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -19,6 +20,11 @@ public sealed interface Constraint {
 
   default Timing timing() {
     return Timing.NOT_DEFERRABLE;
+  }
+
+  /** Whether it only documents the rows: it is never checked or acted on, nor validated. */
+  default boolean notEnforced() {
+    return false;
   }
 
   /** A check's, or a partial index's. */
@@ -65,7 +71,9 @@ public sealed interface Constraint {
    *
    * @param validated false if it was added NOT VALID, so that older rows may
    */
-  record Check(String name, StoredExpression condition, boolean validated) implements Constraint {
+  record Check(
+      String name, StoredExpression condition, boolean validated, @Since(5) boolean notEnforced)
+      implements Constraint {
     @Override
     public List<Integer> columns() {
       return condition.columns().values().stream().sorted().toList();
@@ -73,12 +81,12 @@ public sealed interface Constraint {
 
     @Override
     public Check with(String newName, IntUnaryOperator ids) {
-      return new Check(newName, condition.renumbered(ids), validated);
+      return new Check(newName, condition.renumbered(ids), validated, notEnforced);
     }
 
     @Override
     public Check withCondition(UnaryOperator<StoredExpression> change) {
-      return new Check(name, change.apply(condition), validated);
+      return new Check(name, change.apply(condition), validated, notEnforced);
     }
   }
 
@@ -137,7 +145,8 @@ public sealed interface Constraint {
       Action onDelete,
       Action onUpdate,
       Timing timing,
-      boolean validated)
+      boolean validated,
+      @Since(5) boolean notEnforced)
       implements Constraint {
     @Override
     public ForeignKey with(String newName, IntUnaryOperator ids) {
@@ -150,7 +159,8 @@ public sealed interface Constraint {
           onDelete,
           onUpdate,
           timing,
-          validated);
+          validated,
+          notEnforced);
     }
 
     /** The same rule, after its parent or that table's columns have got other ids. */
@@ -164,12 +174,37 @@ public sealed interface Constraint {
           onDelete,
           onUpdate,
           timing,
-          validated);
+          validated,
+          notEnforced);
     }
 
     public ForeignKey asValidated() {
       return new ForeignKey(
-          name, columns, parent, parentColumns, matchFull, onDelete, onUpdate, timing, true);
+          name,
+          columns,
+          parent,
+          parentColumns,
+          matchFull,
+          onDelete,
+          onUpdate,
+          timing,
+          true,
+          notEnforced);
+    }
+
+    /** The same rule, either enforced and validated, or neither. */
+    public ForeignKey withEnforcement(boolean enforced) {
+      return new ForeignKey(
+          name,
+          columns,
+          parent,
+          parentColumns,
+          matchFull,
+          onDelete,
+          onUpdate,
+          timing,
+          enforced,
+          !enforced);
     }
   }
 

@@ -130,6 +130,15 @@ public record Schema(
     return constraints.stream().filter(it -> it.name().equals(name)).findFirst();
   }
 
+  /** The constraints that a change of rows must heed. */
+  public List<Constraint> enforced() {
+    return constraints.stream().filter(it -> !it.notEnforced()).toList();
+  }
+
+  public <T extends Constraint> List<T> enforced(Class<T> kind) {
+    return constraints(kind).stream().filter(it -> !it.notEnforced()).toList();
+  }
+
   public <T extends Constraint> List<T> constraints(Class<T> kind) {
     return constraints.stream().filter(kind::isInstance).map(kind::cast).toList();
   }

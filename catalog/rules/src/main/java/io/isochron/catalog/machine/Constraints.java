@@ -25,8 +25,7 @@ final class Constraints {
         if (added instanceof Constraint.Unique) {
           createIndex(draft, table, added);
         } else if (added instanceof Constraint.ForeignKey key) {
-          // The parent's new schema refuses a delete that was planned without this key.
-          reshape(draft, key.parent(), draft.livingTable(key.parent()).schema());
+          announceToParent(draft, key);
         }
       }
       case ConstraintChange.Drop(String name, _) -> {
@@ -46,6 +45,13 @@ final class Constraints {
       }
       case ConstraintChange.Validate(String name) ->
           all.set(all.indexOf(named(table, name)), validated(named(table, name)));
+      case ConstraintChange.Enforce(String name, boolean enforced) -> {
+        Constraint.ForeignKey key = switchable(table, name);
+        all.set(all.indexOf(key), key.withEnforcement(enforced));
+        if (enforced) {
+          announceToParent(draft, key);
+        }
+      }
       case ConstraintChange.SetDefault set ->
           schema = schema.withDefault(table.column(set.column()), set.constant(), set.computed());
     }
@@ -62,9 +68,26 @@ final class Constraints {
     draft.makeDelta(draft.index, null, User.ADMIN, List.of(table.name()), 0, null);
   }
 
+  /** The parent's new schema refuses a delete that was planned without this key. */
+  private static void announceToParent(Draft draft, Constraint.ForeignKey key) {
+    reshape(draft, key.parent(), draft.livingTable(key.parent()).schema());
+  }
+
+  static Constraint.ForeignKey switchable(Table table, String name) {
+    if (named(table, name) instanceof Constraint.ForeignKey key) {
+      return key;
+    }
+    throw SqlState.WRONG_OBJECT_TYPE.error(
+        "constraint \"%s\" is not a foreign key".formatted(name));
+  }
+
   private static Constraint validated(Constraint constraint) {
+    if (constraint.notEnforced()) {
+      throw SqlState.UNAVAILABLE.error("cannot validate NOT ENFORCED constraint");
+    }
     return switch (constraint) {
-      case Constraint.Check check -> new Constraint.Check(check.name(), check.condition(), true);
+      case Constraint.Check check ->
+          new Constraint.Check(check.name(), check.condition(), true, false);
       case Constraint.ForeignKey key -> key.asValidated();
       case Constraint.PrimaryKey _, Constraint.Unique _ ->
           throw SqlState.WRONG_OBJECT_TYPE.error(
@@ -112,6 +135,8 @@ final class Constraints {
       case ConstraintChange.Drop drop -> "drop constraint " + drop.name();
       case ConstraintChange.Rename it -> "rename constraint " + it.from() + " to " + it.to();
       case ConstraintChange.Validate it -> "validate constraint " + it.name();
+      case ConstraintChange.Enforce it ->
+          (it.enforced() ? "enforce" : "stop enforcing") + " constraint " + it.name();
       case ConstraintChange.SetDefault it ->
           (it.constant() == null && it.computed() == null ? "drop" : "set")
               + " the default of "

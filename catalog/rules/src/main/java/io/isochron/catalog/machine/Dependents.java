@@ -178,7 +178,7 @@ final class Dependents {
 
   /** Has the foreign keys and sequences that name a table's columns follow them to other ids. */
   static void move(Draft draft, int from, int to, IntUnaryOperator columns) {
-    for (Reference reference : Reference.to(from, draft.tables.values())) {
+    for (Reference reference : Reference.declaredTo(from, draft.tables.values())) {
       Schema schema = draft.table(reference.child().id()).schema();
       List<Constraint> all = new ArrayList<>(schema.constraints());
       all.set(all.indexOf(reference.key()), reference.key().withParent(to, columns));

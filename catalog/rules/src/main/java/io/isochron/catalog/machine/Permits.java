@@ -45,6 +45,9 @@ final class Permits {
         rights.require(Right.OWNER, draft.table(it.table()));
         if (it.change() instanceof ConstraintChange.Add(Constraint.ForeignKey key)) {
           rights.require(Right.OWNER, draft.table(key.parent()));
+        } else if (it.change() instanceof ConstraintChange.Enforce on && on.enforced()) {
+          int parent = Constraints.switchable(draft.table(it.table()), on.name()).parent();
+          rights.require(Right.OWNER, draft.table(parent));
         }
       }
       case Command.RenameTable it -> {

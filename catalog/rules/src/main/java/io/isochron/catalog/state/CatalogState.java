@@ -226,8 +226,7 @@ public record CatalogState(
 
   /** Whether a gateway must see a table's rows to check a constraint, its own or another's. */
   public boolean checksRowsOf(Table table) {
-    return table.schema().constraints().stream()
-            .anyMatch(it -> !(it instanceof Constraint.PrimaryKey))
+    return table.schema().enforced().stream().anyMatch(it -> !(it instanceof Constraint.PrimaryKey))
         || !Reference.to(table.id(), tables.values()).isEmpty();
   }
 

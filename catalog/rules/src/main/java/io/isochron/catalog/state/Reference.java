@@ -10,8 +10,13 @@ import java.util.stream.IntStream;
 
 /** A foreign key, with the table that has it. */
 public record Reference(Table child, Constraint.ForeignKey key) {
-  /** The foreign keys of living tables that refer to a table. */
+  /** The enforced foreign keys of living tables that refer to a table. */
   public static List<Reference> to(int parent, Collection<Table> tables) {
+    return declaredTo(parent, tables).stream().filter(it -> !it.key.notEnforced()).toList();
+  }
+
+  /** The same with those that are not enforced. */
+  public static List<Reference> declaredTo(int parent, Collection<Table> tables) {
     List<Reference> found = new ArrayList<>();
     for (Table table : tables) {
       for (Constraint constraint : table.schema().constraints()) {
@@ -27,7 +32,7 @@ public record Reference(Table child, Constraint.ForeignKey key) {
 
   /**
    * A foreign key that a generation had, as it is after any renames and rebuilds of its table.
-   * Nothing if either has been dropped.
+   * Nothing if either has been dropped, or the key is no longer enforced.
    */
   public static Optional<Reference> asItIs(
       CatalogState state, int generation, Constraint.ForeignKey key) {

@@ -179,7 +179,8 @@ class SoundBranchesTest {
                         none,
                         none,
                         Constraint.Timing.NOT_DEFERRABLE,
-                        true)));
+                        !flag,
+                        flag)));
         case 10 ->
             seen.types().isEmpty() || flag
                 ? new Command.Grant(

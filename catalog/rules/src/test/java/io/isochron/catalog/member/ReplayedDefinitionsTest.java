@@ -155,7 +155,8 @@ class ReplayedDefinitionsTest extends OnTwoCatalogs {
                 none,
                 none,
                 Constraint.Timing.NOT_DEFERRABLE,
-                true);
+                primary.index % 2 == 0,
+                primary.index % 2 != 0);
         primary.define(new Command.ChangeConstraints(table.id(), new ConstraintChange.Add(key)));
       }
       case 14 -> primary.define(new Command.RenameTable(table.id(), "t" + random.nextInt(5)));

@@ -105,7 +105,16 @@ class TwoSitesTest extends OnTwoCatalogs {
     Constraint.Action none = Constraint.Action.NO_ACTION;
     Constraint refers =
         new Constraint.ForeignKey(
-            "refers", key, 1, key, false, none, none, Constraint.Timing.NOT_DEFERRABLE, true);
+            "refers",
+            key,
+            1,
+            key,
+            false,
+            none,
+            none,
+            Constraint.Timing.NOT_DEFERRABLE,
+            true,
+            false);
     primary.define(new Command.ChangeConstraints(2, new ConstraintChange.Add(refers))).accepted();
     Sequence.Options numbers = new Sequence.Options(DataType.BIGINT, 1, 1, 1, 9, 1, false);
     primary

@@ -1,5 +1,6 @@
 package io.isochron.gateway.change;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Command;
@@ -32,7 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Adds, drops, renames and validates the constraints of a table. It blocks. */
+/** Adds, drops, renames, enforces and validates the constraints of a table. It blocks. */
 final class ConstraintDefinitions {
   private final HeldTable held;
   private final SessionState session;
@@ -58,6 +59,7 @@ final class ConstraintDefinitions {
         held.change(new ConstraintChange.Validate(name));
         Validation.require(session, held.table().id(), named(name));
       }
+      case ConstraintAlteration.Enforce(String name, boolean enforced) -> enforce(name, enforced);
       case ConstraintAlteration.SetDefault(String column, DefaultDefinition given) ->
           ColumnDefaults.set(held, column, given);
       case ConstraintAlteration.AlterIdentity alter -> ColumnDefaults.alterIdentity(held, alter);
@@ -81,7 +83,8 @@ final class ConstraintDefinitions {
         List<String> columns =
             condition.columns().size() == 1 ? List.copyOf(condition.columns().keySet()) : List.of();
         add(
-            new Constraint.Check(name(check, columns, "check"), condition, check.validated()),
+            new Constraint.Check(
+                name(check, columns, "check"), condition, check.validated(), check.notEnforced()),
             check.validated());
       }
       case ConstraintDefinition.Unique unique -> addUnique(unique);
@@ -93,6 +96,22 @@ final class ConstraintDefinitions {
     held.change(new ConstraintChange.Add(constraint));
     if (validates) {
       Validation.require(session, held.table().id(), constraint);
+    }
+  }
+
+  private void enforce(String name, boolean enforced) {
+    if (isKey(name) || !(named(name) instanceof Constraint.ForeignKey key)) {
+      throw SqlState.WRONG_OBJECT_TYPE.error(
+          "cannot alter enforceability of constraint \"%s\" of relation \"%s\""
+              .formatted(name, held.bareName()));
+    }
+    if (enforced && key.notEnforced()) {
+      // Like a new key, it waits for the parent's writer, who has not looked at this table.
+      var _ = HeldTable.take(session, requireNonNull(held.state().tables().get(key.parent())));
+      held.change(new ConstraintChange.Enforce(name, true));
+      Validation.require(session, held.table().id(), named(name));
+    } else if (!enforced && !key.notEnforced()) {
+      held.change(new ConstraintChange.Enforce(name, false));
     }
   }
 
@@ -195,7 +214,8 @@ final class ConstraintDefinitions {
         given.onDelete(),
         given.onUpdate(),
         given.timing(),
-        given.validated());
+        given.validated(),
+        given.notEnforced());
   }
 
   static void requireComparable(String constraint, Column own, Column referred) {

@@ -202,7 +202,7 @@ public final class LoneChange {
    * Only the lock keeps the other rows still, on which a unique constraint or a foreign key rests.
    */
   private boolean needsLock(Table table, CatalogState state) {
-    return table.schema().constraints().stream()
+    return table.schema().enforced().stream()
             .anyMatch(it -> it instanceof Constraint.Unique || it instanceof Constraint.ForeignKey)
         || !mayOnlyAddKeys() && !Reference.to(table.id(), state.tables().values()).isEmpty();
   }

@@ -249,7 +249,7 @@ final class Retyping {
         requireReadable(index.where());
       }
     }
-    for (Reference reference : Reference.to(table.id(), held.state().tables().values())) {
+    for (Reference reference : Reference.declaredTo(table.id(), held.state().tables().values())) {
       if (reference.key().parentColumns().contains(column.id())) {
         validateChild(reference, onlyConditions, column);
       }
@@ -266,6 +266,7 @@ final class Retyping {
    */
   private void validateChild(Reference reference, boolean inPlace, Column column) {
     if (inPlace
+        && !reference.key().notEnforced()
         && (old.type().kind() == DataType.Kind.CHAR && column.type().kind() != DataType.Kind.CHAR
             || old.type().equals(DataType.REAL) && !column.type().equals(DataType.REAL))) {
       Checks.lockChild(session, reference.child().id(), reference.key())

@@ -72,7 +72,9 @@ final class TableModels {
       for (Constraint rule : schema.constraints()) {
         if (rule instanceof Constraint.Check check && like.parts().contains(Part.CONSTRAINTS)) {
           Source condition = copied(check.condition(), model, texts);
-          constraints.add(new ConstraintDefinition.Check(check.name(), condition, true));
+          constraints.add(
+              new ConstraintDefinition.Check(
+                  check.name(), condition, !check.notEnforced(), check.notEnforced()));
         } else if (rule instanceof Constraint.Unique it && like.parts().contains(Part.INDEXES)) {
           constraints.add(
               new ConstraintDefinition.Unique(

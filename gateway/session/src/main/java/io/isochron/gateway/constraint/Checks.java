@@ -176,9 +176,9 @@ public final class Checks {
   }
 
   /**
-   * An item's constraint under its present name; none if it has been dropped, or checked ahead of
-   * the write's own rebuild. If a parent may have been rebuilt, every key that the item's may have
-   * become.
+   * An item's constraint under its present name; none if it has been dropped or turned off, or
+   * checked ahead of the write's own rebuild. If a parent may have been rebuilt, every key that the
+   * item's may have become.
    */
   private static List<? extends Constraint> asItIs(Item item, CatalogState state) {
     Table table = state.tables().get(item.table());
@@ -195,7 +195,7 @@ public final class Checks {
             && item.constraint() instanceof Constraint.ForeignKey key
             && Stream.ofNullable(state.tables().get(key.parent()))
                 .noneMatch(it -> it.droppedAt() == 0)
-        ? table.schema().constraints(Constraint.ForeignKey.class).stream()
+        ? table.schema().enforced(Constraint.ForeignKey.class).stream()
             .filter(it -> it.columns().equals(key.columns()) && it.timing() == key.timing())
             .toList()
         : same;

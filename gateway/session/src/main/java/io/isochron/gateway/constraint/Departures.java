@@ -37,7 +37,7 @@ public record Departures(
         Expressions.types(Expressions.columns(parent, reference.key().parentColumns()));
     List<DataType> twice = Collections.nCopies(2, types).stream().flatMap(List::stream).toList();
     boolean competes =
-        reference.child().schema().constraints(Constraint.ForeignKey.class).stream()
+        reference.child().schema().enforced(Constraint.ForeignKey.class).stream()
             .map(key -> new Reference(reference.child(), key))
             .anyMatch(
                 it -> Restrictions.compete(it, reference) || Restrictions.compete(reference, it));

@@ -72,7 +72,7 @@ public final class RowWatch implements AutoCloseable {
     if (!gathers) {
       return;
     }
-    for (Constraint constraint : schema.constraints()) {
+    for (Constraint constraint : schema.enforced()) {
       if (constraint instanceof Constraint.Unique unique) {
         // Before the statement counts among the table's changes.
         var _ = new UniqueValues(session, schema, unique).staged(table.id());
@@ -148,7 +148,7 @@ public final class RowWatch implements AutoCloseable {
   public void test(
       Batch changes, BiFunction<IsochronException, Integer, IsochronException> locator) {
     List<Constraint.Check> checks =
-        schema.constraints(Constraint.Check.class).stream()
+        schema.enforced(Constraint.Check.class).stream()
             .sorted(Comparator.comparing(Constraint::name))
             .toList();
     Selection upserts = checks.isEmpty() ? new Selection(0) : upsertsOf(changes);

@@ -52,7 +52,7 @@ public final class SharedRows {
       boolean isPatched,
       Consumer<Departures> sink) {
     Set<Integer> ids = new TreeSet<>();
-    for (Constraint constraint : table.schema().constraints()) {
+    for (Constraint constraint : table.schema().enforced()) {
       if (constraint instanceof Constraint.Check && isPatched) {
         table.schema().columns().forEach(column -> ids.add(column.id()));
       } else if (constraint instanceof Constraint.Unique

@@ -198,6 +198,7 @@ record CatalogRows(CatalogObjects objects) {
                 rule.timing() != Constraint.Timing.NOT_DEFERRABLE,
                 rule.timing() == Constraint.Timing.INITIALLY_DEFERRED,
                 DefinitionTexts.isValidated(rule),
+                !rule.notEnforced(),
                 table.oid(),
                 indexOf(it, objects),
                 table.places(rule.columns()),

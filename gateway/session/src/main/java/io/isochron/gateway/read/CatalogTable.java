@@ -66,11 +66,12 @@ enum CatalogTable {
       BOOLEAN,
       TEXT),
   CONSTRAINTS(
-      "oid name schema kind is_deferrable is_deferred validated relation index key condition parent parent_key on_update on_delete match",
+      "oid name schema kind is_deferrable is_deferred validated enforced relation index key condition parent parent_key on_update on_delete match",
       BIGINT,
       TEXT,
       BIGINT,
       TEXT,
+      BOOLEAN,
       BOOLEAN,
       BOOLEAN,
       BOOLEAN,

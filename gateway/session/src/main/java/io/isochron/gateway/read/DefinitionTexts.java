@@ -119,7 +119,9 @@ public record DefinitionTexts(CatalogObjects objects) {
           case INITIALLY_IMMEDIATE -> " DEFERRABLE";
           case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
         };
-    return text + timing + (isValidated(rule) ? "" : " NOT VALID");
+    return text
+        + timing
+        + (rule.notEnforced() ? " NOT ENFORCED" : isValidated(rule) ? "" : " NOT VALID");
   }
 
   static boolean isValidated(Constraint rule) {

@@ -22,7 +22,7 @@ record ForeignKeyTies(Set<Integer> joined, Set<Integer> deletingFar) {
     Set<Integer> acting = new HashSet<>();
     List<Reference> actions = new ArrayList<>();
     for (Table table : tables.values().stream().filter(it -> it.droppedAt() == 0).toList()) {
-      for (ForeignKey key : table.schema().constraints(ForeignKey.class)) {
+      for (ForeignKey key : table.schema().enforced(ForeignKey.class)) {
         joined.addAll(List.of(table.id(), key.parent()));
         if (key.onDelete() != Action.NO_ACTION && key.onDelete() != Action.RESTRICT) {
           acting.add(key.parent());

@@ -52,7 +52,8 @@ create view pg_catalog.pg_index as
 
 create view pg_catalog.pg_constraint as
   select 2606::oid as tableoid, oid, name as conname, schema as connamespace, kind as contype,
-    is_deferrable as condeferrable, is_deferred as condeferred, validated as convalidated,
+    is_deferrable as condeferrable, is_deferred as condeferred,
+    enforced as conenforced, validated as convalidated,
     relation as conrelid, 0::oid as contypid, index as conindid, 0::oid as conparentid,
     parent as confrelid, on_update as confupdtype, on_delete as confdeltype,
     match as confmatchtype, true as conislocal, 0 as coninhcount, kind <> 'c' as connoinherit,

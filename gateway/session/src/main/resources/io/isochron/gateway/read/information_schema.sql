@@ -69,7 +69,8 @@ create view information_schema.table_constraints as
     case c.kind when 'p' then 'PRIMARY KEY' when 'u' then 'UNIQUE' when 'f' then 'FOREIGN KEY'
       else 'CHECK' end as constraint_type,
     case when is_deferrable then 'YES' else 'NO' end as is_deferrable,
-    case when is_deferred then 'YES' else 'NO' end as initially_deferred, 'YES' as enforced
+    case when is_deferred then 'YES' else 'NO' end as initially_deferred,
+    case when c.enforced then 'YES' else 'NO' end as enforced
   from pg_catalog.isochron_constraints c join pg_catalog.isochron_relations r on r.oid = relation;
 
 create view information_schema.key_column_usage as

@@ -23,6 +23,8 @@ public sealed interface ConstraintAlteration {
 
   record Validate(String name) implements ConstraintAlteration {}
 
+  record Enforce(String name, boolean enforced) implements ConstraintAlteration {}
+
   /** SET DEFAULT, DROP DEFAULT or ADD GENERATED AS IDENTITY. */
   record SetDefault(String column, DefaultDefinition byDefault) implements ConstraintAlteration {}
 

@@ -1,5 +1,6 @@
 package io.isochron.sql.statement;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Constraint.Action;
 import io.isochron.core.schema.Constraint.Timing;
@@ -47,7 +48,7 @@ final class ConstraintClauses {
   @Nullable ConstraintDefinition read(@Nullable String name, @Nullable String column) {
     if (tokens.accept("primary", "key")) {
       List<String> columns = indexed(column);
-      if (timing() != Timing.NOT_DEFERRABLE) {
+      if (timing("PRIMARY KEY") != Timing.NOT_DEFERRABLE) {
         throw tokens.unsupported("a deferrable primary key");
       }
       return new ConstraintDefinition.PrimaryKey(name, columns);
@@ -55,14 +56,19 @@ final class ConstraintClauses {
     if (tokens.accept("unique")) {
       boolean nullsDistinct = nullsDistinct(tokens);
       return new ConstraintDefinition.Unique(
-          name, indexed(column), null, nullsDistinct, false, timing());
+          name, indexed(column), null, nullsDistinct, false, timing("UNIQUE"));
     }
     if (tokens.accept("check")) {
       tokens.expect("(");
       Source condition = Source.ofExpression(tokens, Set.of());
       tokens.expect(")");
       tokens.accept("no", "inherit");
-      return new ConstraintDefinition.Check(name, condition, !tokens.accept("not", "valid"));
+      ConstraintAttributes given = ConstraintAttributes.read(tokens);
+      if (given.timingOrDefault() != Timing.NOT_DEFERRABLE) {
+        throw cannotBeMarked("CHECK", "DEFERRABLE");
+      }
+      return new ConstraintDefinition.Check(
+          name, condition, given.validated(), given.notEnforced());
     }
     if (column != null) {
       return tokens.at("references") ? foreignKey(name, List.of(column)) : null;
@@ -99,6 +105,7 @@ final class ConstraintClauses {
     boolean updateFirst = tokens.at("on", "update");
     Action first = action(updateFirst ? "update" : "delete");
     Action second = action(updateFirst ? "delete" : "update");
+    ConstraintAttributes given = ConstraintAttributes.read(tokens);
     return new ConstraintDefinition.ForeignKey(
         name,
         columns,
@@ -107,8 +114,9 @@ final class ConstraintClauses {
         matchFull,
         updateFirst ? second : first,
         updateFirst ? first : second,
-        timing(),
-        !tokens.accept("not", "valid"));
+        given.timingOrDefault(),
+        given.validated(),
+        given.notEnforced());
   }
 
   private Action action(String event) {
@@ -127,27 +135,26 @@ final class ConstraintClauses {
     return action;
   }
 
-  private Timing timing() {
-    boolean forbidden = false;
-    boolean deferrable = false;
-    boolean deferred = false;
-    while (true) {
-      if (tokens.accept("not", "deferrable")) {
-        forbidden = true;
-      } else if (tokens.accept("deferrable")) {
-        deferrable = true;
-      } else if (tokens.accept("initially", "deferred")) {
-        deferred = true;
-      } else if (!tokens.accept("initially", "immediate")) {
-        break;
-      }
+  private Timing timing(String kind) {
+    ConstraintAttributes given = ConstraintAttributes.read(tokens);
+    if (given.enforced() != null || given.notValid()) {
+      throw cannotBeMarked(
+          kind, given.notValid() ? "NOT VALID" : given.notEnforced() ? "NOT ENFORCED" : "ENFORCED");
     }
-    if (forbidden && (deferred || deferrable)) {
-      throw tokens.error(SqlState.SYNTAX_ERROR, "conflicting constraint properties");
+    return given.timingOrDefault();
+  }
+
+  private IsochronException cannotBeMarked(String kind, String mark) {
+    return tokens.error(
+        SqlState.NOT_SUPPORTED, "%s constraints cannot be marked %s".formatted(kind, mark));
+  }
+
+  private ConstraintAlteration enforcement(String name) {
+    ConstraintAttributes given = ConstraintAttributes.read(tokens);
+    if (given.enforced() == null || given.timing() != null || given.notValid()) {
+      throw tokens.unsupported("ALTER CONSTRAINT with anything but ENFORCED or NOT ENFORCED");
     }
-    return deferred
-        ? Timing.INITIALLY_DEFERRED
-        : deferrable ? Timing.INITIALLY_IMMEDIATE : Timing.NOT_DEFERRABLE;
+    return new ConstraintAlteration.Enforce(name, !given.notEnforced());
   }
 
   /** Reads what follows the ADD of an ALTER TABLE, where a constraint {@link #comesNext}. */
@@ -171,8 +178,8 @@ final class ConstraintClauses {
       tokens.expect("to");
       return new ConstraintAlteration.Rename(from, tokens.name());
     }
-    if (tokens.at("alter", "constraint")) {
-      throw tokens.unsupported("ALTER CONSTRAINT");
+    if (tokens.accept("alter", "constraint")) {
+      return enforcement(tokens.name());
     }
     return tokens.accept("validate", "constraint")
         ? new ConstraintAlteration.Validate(tokens.name())

@@ -12,7 +12,7 @@ public sealed interface ConstraintDefinition {
 
   record PrimaryKey(@Nullable String name, List<String> columns) implements ConstraintDefinition {}
 
-  record Check(@Nullable String name, Source condition, boolean validated)
+  record Check(@Nullable String name, Source condition, boolean validated, boolean notEnforced)
       implements ConstraintDefinition {}
 
   record Unique(
@@ -34,6 +34,7 @@ public sealed interface ConstraintDefinition {
       Action onDelete,
       Action onUpdate,
       Timing timing,
-      boolean validated)
+      boolean validated,
+      boolean notEnforced)
       implements ConstraintDefinition {}
 }

@@ -189,7 +189,11 @@ final class Steps {
       case 8 ->
           Step.of(
                   "CREATE TABLE child%d %s"
-                      .formatted(nth, COLUMNS.replace("KEY", "KEY REFERENCES " + name)))
+                      .formatted(
+                          nth,
+                          COLUMNS.replace(
+                              "KEY",
+                              "KEY REFERENCES " + name + (nth % 2 == 0 ? "" : " NOT ENFORCED"))))
               .undoneBy(Step.of("DROP TABLE IF EXISTS child%d PURGE".formatted(nth)));
       default ->
           Step.of("GRANT SELECT ON %s TO PUBLIC".formatted(name))
