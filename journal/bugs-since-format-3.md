@@ -9,7 +9,6 @@ Model testers and reviewers found these in e2aff47f, or in the fixes that follow
 - [`currval` beside a number that is drawn elsewhere](bugs/currval-beside-a-named-column.md).
 - [A `regclass` string in a check or a default](bugs/default-follows-name-in-currval.md).
 - [A child's delete after its parent's change of key](bugs/moved-key-revives-deleted-child.md), [records that arrive late](bugs/tied-events-cascade-into-kept-rows.md), and [a renumbered tree](bugs/renumbered-tree-stops-ingest.md), in `ingest`.
-- [A write that is resumed while its commit stages merged rows](bugs/resumed-commit-fails-after-settlement.md).
 
 ## Not reached
 

@@ -8,6 +8,7 @@
 
 **Test.** `ResumedWritesTest.theFormerConnectionIsToldToRunItAgainOnlyIfItWasRolledBack`.
 
-**Left.** By reading, a former gateway that is cut off from the catalog still gives 55000 for its own `COMMIT`. That one has saved nothing, but the connection that resumed the write may have.
+**A gateway that was cut off** still gave 55000, since its stale state showed the write as its own. Only a rollback that the catalog has taken proves that nobody can commit it.
+So a write that is still open in that state after its rollback was tried gives 40003 (`aFormerGatewayThatIsCutOffDoesNotSayThatNothingWasSaved`). That also goes for one that nobody has resumed.
 
 **Cost.** Such a failure reads the records of the deltas since its write began.

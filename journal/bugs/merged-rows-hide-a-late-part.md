@@ -9,3 +9,5 @@
 **Fix.** Their chunks count no changes, which tells them from a statement's. Whoever reads the stage back refuses with 40001 if a part of that shard was opened after them. Had the first `COMMIT` gone on, that part would have rolled the write back too.
 
 **Test.** `ResumedWritesTest.rowsThatAnInterruptedCommitHasMergedHideNoPart`.
+
+**Replaced.** [Merged rows no longer outlive their `COMMIT`](../final-rows.md), so such a write commits with the part. The refusal stays for rows that a gateway of format 4 has merged.

@@ -11,5 +11,5 @@ A sealed stage takes the chunks of a statement that the catalog has open. It sti
 
 **Cost.** One more entry for such a `resume_write()`. Nodes of format 3 know only the one stream, so the discards begin with `cluster upgrade`.
 
-**Still open.** A model tester of the core found that a write is rolled back if it is resumed while its first `COMMIT` has a stream of merged rows open (`aWriteIsResumedWhileItsCommitStagesMergedRows`).
-The catalog cannot tell that stream from a running statement's, which a resume must not drop. Nothing is saved, and the error says so.
+**Replaced.** A write was still rolled back if it was resumed while its first `COMMIT` had a stream of merged rows open, which the catalog could not tell from a statement's.
+[One definition of the final rows](../final-rows.md) ended that, and the extra entry.

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write in numbered parts outlives the connections and the gateways that work on it. */
 class WritePartsTest extends GatewayTest {
@@ -123,12 +122,11 @@ class WritePartsTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(value = "only the first 1,000 are listed", withExceptions = SQLException.class)
   void partsAreMergedWithMoreThanAThousandEarlierChangesOfSomeColumns() throws SQLException {
     one.run("BEGIN");
     one.run(
         "UPSERT INTO # (id, n) VALUES (1, 0); UPSERT INTO # (id, name) VALUES (1, 'own');"
-            .repeat(500));
+            .repeat(1500));
     one.run("UPSERT INTO # (id, n) VALUES (2, 5)");
     part(one.run("SELECT write_id()"), 0).run("UPSERT INTO # (id, name) VALUES (2, 'part')");
     one.run("COMMIT");
@@ -165,6 +163,21 @@ class WritePartsTest extends GatewayTest {
     part(one.run("ALTER TABLE # ADD x INT; SELECT write_id()"), 0)
         .run("UPSERT INTO # (id, x) VALUES (1, 1), (9000, 2)");
     assertThat(one.run("COMMIT; SELECT sum(n), sum(x) FROM #")).isEqualTo("0,3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5", "length(current_user)"})
+  void aNewRowNeedsItsValueFromSomePartWhoeverFoldsThem(String otherDefault) throws SQLException {
+    one.run(
+        "CREATE TABLE #x (id INT PRIMARY KEY, a INT, b INT NOT NULL, c INT DEFAULT %s)"
+            .formatted(otherDefault));
+    part(begin(), 1).run("UPSERT INTO #x (id, a) VALUES (1, 1)");
+    one.refuses(SqlState.NOT_NULL_VIOLATION, "COMMIT");
+
+    String id = begin();
+    part(id, 1).run("UPSERT INTO #x (id, a) VALUES (1, 1)");
+    part(id, 0).run("UPSERT INTO #x VALUES (1, 0, 2, 3)");
+    assertThat(one.run("COMMIT; TABLE #x")).isEqualTo("1,1,2,3");
   }
 
   @Test

@@ -88,10 +88,22 @@ public final class ChangeFold {
 
   /** The same for the keys whose last change is an upsert of only some columns. */
   public Batch patched() {
-    return rows(
-        IntStream.of(last)
-            .filter(row -> ops.get(row) == ColumnIds.UPSERT && patches.get(chunkOf[row]) != null)
-            .toArray());
+    return rows(lastPatches().toArray());
+  }
+
+  /** Those of these keys whose last change has a NULL as it stands, before any folding. */
+  public List<byte[]> patchedWithNulls() {
+    List<Vector> columns =
+        IntStream.of(ids).mapToObj(all::column).filter(Vector::mayHaveNulls).toList();
+    return lastPatches()
+        .filter(row -> columns.stream().anyMatch(column -> column.isNull(row)))
+        .mapToObj(all.keys()::get)
+        .toList();
+  }
+
+  private IntStream lastPatches() {
+    return IntStream.of(last)
+        .filter(row -> ops.get(row) == ColumnIds.UPSERT && patches.get(chunkOf[row]) != null);
   }
 
   /** In key order. */

@@ -26,15 +26,6 @@ public final class PatchCalls {
   public static final Method<Settle, Settled> SETTLE =
       Method.of("settle", Lane.BULK, Settle.class, Settled.class);
 
-  /**
-   * Settled rows are staged in streams from this one on, which come after every other. An owner
-   * that has resumed a write takes one of its own, and discards the rest.
-   */
-  public static final long FIRST_SETTLING_STREAM = 1L << 62;
-
-  /** The stream of the first owner that can settle a write. */
-  public static final long LAST_STREAM = Long.MAX_VALUE;
-
   /** Keys are settled in the order of a hash that lies below this. */
   public static final long HASHES = 1L << 47;
 
@@ -50,7 +41,7 @@ public final class PatchCalls {
   /**
    * Asks for the keys from a hash on.
    *
-   * @param staged sums up the shard's chunks before {@link #FIRST_SETTLING_STREAM}
+   * @param staged sums up the shard's chunks but for those of {@link DerivedStreams}
    * @param patches those of the shard's table, by stream
    * @param defaults a {@code PackedBatch} of one row, with every value column
    * @param required the columns in which a row that was filled with NULL must be reported too
@@ -69,8 +60,4 @@ public final class PatchCalls {
   public record Settled(byte[] rows, long nextHash) {}
 
   private PatchCalls() {}
-
-  public static boolean settles(long stream) {
-    return stream >= FIRST_SETTLING_STREAM;
-  }
 }

@@ -48,6 +48,10 @@ final class Sessions {
     return Futures.join(result);
   }
 
+  <T> T on(SimNode.Gateway gateway, Function<SimNode.Gateway, T> step) {
+    return on(gateway, clock, step);
+  }
+
   <T> T on(Function<SimNode.Gateway, T> step) {
     return on(clock, step);
   }

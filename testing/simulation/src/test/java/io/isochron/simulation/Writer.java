@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -115,6 +116,7 @@ final class Writer {
   /**
    * A load in numbered parts, from a client that outlives gateways. It sends each part until one
    * try has finished, often leaves a try running, and moves the write to whichever gateway commits.
+   * That often happens in the middle of a first COMMIT, and before the last parts.
    *
    * @return whether it has committed on another gateway than it opened on
    */
@@ -123,6 +125,7 @@ final class Writer {
     Ledger.Attempt attempt = new Ledger.Attempt();
     String user = ledger.begin(label, attempt);
     List<Held> holders = new ArrayList<>();
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
     try {
       Table table =
           sessions.on(
@@ -146,24 +149,92 @@ final class Writer {
       }
       List<Integer> order = new ArrayList<>(IntStream.range(0, parts.size()).boxed().toList());
       Collections.shuffle(order, random);
-      order.forEach(part -> sendPart(id, user, table, part, parts.get(part)));
+      boolean interrupts = random.nextBoolean();
+      List<Integer> early =
+          order.subList(0, interrupts ? random.nextInt(order.size()) + 1 : order.size());
+      early.forEach(part -> sendPart(id, user, table, part, parts.get(part)));
 
+      Held first = holders.getFirst();
+      SimNode.Gateway last =
+          sessions.on(
+              gateway -> {
+                if (!gateway.equals(first.gateway)) {
+                  if (interrupts) {
+                    beginCommit(holders.removeFirst(), table, resumed);
+                    gateway.process().sleep(Duration.ofMillis(random.nextInt(100)));
+                  }
+                  holders.add(
+                      new Held(
+                          gateway, gateway.writes().takeOver(id, user, null, Sessions.MAX_WAIT)));
+                  resumed.complete(true);
+                  if (!interrupts) {
+                    first.hangUp();
+                  }
+                }
+                return gateway;
+              });
+      order
+          .subList(early.size(), order.size())
+          .forEach(part -> sendPart(id, user, table, part, parts.get(part)));
+
+      Write write = holders.getLast().write;
       return sessions.on(
+          last,
           gateway -> {
-            if (!gateway.equals(holders.getFirst().gateway)) {
-              holders.add(
-                  new Held(gateway, gateway.writes().takeOver(id, user, null, Sessions.MAX_WAIT)));
-              holders.getFirst().hangUp();
+            freeze(write);
+            if (random.nextBoolean()) {
+              send(gateway, write.stream(table.id()), table, wholeEdits(), attempt);
             }
-            commit(holders.getLast().write, attempt);
-            return holders.size() > 1;
+            commit(() -> write.commit(null), attempt);
+            labelNumber++;
+            return !gateway.equals(first.gateway);
           });
     } catch (IsochronException e) {
       labelNumber += e.state() == SqlState.UNIQUE_VIOLATION ? 1 : 0;
       throw e;
     } finally {
+      resumed.complete(false);
       holders.forEach(Held::hangUp);
     }
+  }
+
+  /**
+   * A COMMIT that folds, runs an action and seals, at its own pace. It asks for its entry only once
+   * the write has been resumed, so none of its rows may ever show.
+   */
+  private void beginCommit(Held former, Table table, CompletableFuture<Boolean> resumed) {
+    List<Rows.Edit> cascade = wholeEdits();
+    Write write = former.write;
+    write.guardBy(
+        commit -> {
+          if (!Futures.join(resumed)) {
+            throw SqlState.CANCELLED.error("the client has gone");
+          }
+          return commit;
+        });
+    Futures.bestEffort(
+        former
+            .gateway
+            .process()
+            .spawn(
+                () -> {
+                  try {
+                    freeze(write);
+                    pour(former.gateway, write.stream(table.id()), table, cascade);
+                    return write.commit(null);
+                  } finally {
+                    write.rollBack();
+                  }
+                }),
+        "a COMMIT that is overtaken");
+  }
+
+  private List<Rows.Edit> wholeEdits() {
+    return Stream.generate(() -> anyEdit(false)).limit(random.nextInt(1, 20)).toList();
+  }
+
+  private static void freeze(Write write) {
+    write.freeze(Rows::rules, (_, _) -> SqlState.UNIQUE_VIOLATION.error("no key is generated"));
   }
 
   /** A write as one gateway's connection has it. */
@@ -247,9 +318,7 @@ final class Writer {
             .unlocked(
                 ledger.begin(fingerprint, attempt), null, table.id(), state, Sessions.MAX_WAIT);
     try {
-      List<Rows.Edit> edits =
-          new ArrayList<>(
-              Stream.generate(() -> anyEdit(false)).limit(random.nextInt(1, 20)).toList());
+      List<Rows.Edit> edits = new ArrayList<>(wholeEdits());
       if (random.nextBoolean()) {
         write.hasRead(table, Rows.keys(List.of(Rows.COUNTER)));
         edits.add(nextCount(gateway, table, state));
@@ -420,7 +489,7 @@ final class Writer {
   }
 
   private void commit(Write write, Ledger.Attempt attempt) {
-    write.settle(Rows::rules);
+    freeze(write);
     commit(() -> write.commit(null), attempt);
     labelNumber++;
   }

@@ -36,13 +36,13 @@ final class JoinedStream implements ChangeStream {
   /** What the catalog has added to the write's sums for it. */
   private List<Staged> closedWith = List.of();
 
-  JoinedStream(Writes writes, long write, long id, boolean counted, Duration maxWait) {
+  JoinedStream(Writes writes, long write, long id, Duration maxWait) {
     this.writes = writes;
     this.write = write;
     this.id = id;
     this.maxWait = maxWait;
     atStart = writes.peers().catalog().state();
-    stager = writes.stager(write, id, 0, counted, maxWait);
+    stager = writes.stager(write, id, 0, true, maxWait);
   }
 
   @Override
@@ -75,12 +75,6 @@ final class JoinedStream implements ChangeStream {
     if (Format.written() >= 4) {
       patches = Map.of(id, new Patch(table, List.of(), true));
     }
-  }
-
-  /** Whether no other stream has opened since its write stood so, with none running. */
-  boolean directlyFollows(OpenWrite idle) {
-    OpenWrite open = Write.requireOpen(atStart, write);
-    return open.streams().size() == 1 && open.staged().equals(idle.staged());
   }
 
   @Override

@@ -29,9 +29,6 @@ final class OwnStreams {
   /** Every node keeps a shard's ranges with its change, and the commit carries them all. */
   private static final int MOST_DISCARDED_RANGES = 1000;
 
-  /** Each may cost a chunk for every shard, though the write is never shared. */
-  private static final int MOST_FILLED = 1000;
-
   private final Writes writes;
   private final long write;
   private final Duration maxWait;
@@ -66,7 +63,7 @@ final class OwnStreams {
   /** The same for changes that have been made whole; null if there is no room to note that. */
   @Nullable Long currentFor(Filled how) {
     if (!how.equals(filled.get(stream))) {
-      if (filled.size() == MOST_FILLED) {
+      if (filled.size() == Patch.MOST_IN_A_WRITE) {
         return null;
       }
       filled.put(next(), how);
@@ -77,11 +74,17 @@ final class OwnStreams {
 
   /** Notes it of the latest {@link #patch}, and returns whether there was room. */
   boolean notePatch(Filled how) {
-    return filled.size() < MOST_FILLED && filled.put(patches.lastKey(), how) == null;
+    return filled.size() < Patch.MOST_IN_A_WRITE && filled.put(patches.lastKey(), how) == null;
   }
 
   Map<Long, Filled> filled() {
     return new TreeMap<>(filled);
+  }
+
+  /** No part can come any more, so the changes that are still here may share their chunks. */
+  void stayUnshared() {
+    stager.dropCuts();
+    filled.clear();
   }
 
   void add(StreamBatch batch) {

@@ -72,8 +72,8 @@ final class OwnedWrites {
     }
   }
 
-  /** As {@link #take}, for a write that another gateway has. */
-  void takeOver(Command.TakeOver takeOver, Duration maxWait) {
+  /** As {@link #take}, for a write that another gateway has. Returns the index of the entry. */
+  long takeOver(Command.TakeOver takeOver, Duration maxWait) {
     long id = takeOver.write();
     synchronized (this) {
       if (!held.add(id)) {
@@ -82,7 +82,7 @@ final class OwnedWrites {
       }
     }
     try {
-      submitUnsaved(takeOver, maxWait);
+      return submitUnsaved(takeOver, maxWait).index();
     } catch (RuntimeException e) {
       drop(id);
       throw e;

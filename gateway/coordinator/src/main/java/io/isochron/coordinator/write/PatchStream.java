@@ -19,7 +19,7 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Stages whole rows of which a statement gave only some columns. The others are those of the
- * committed row, or defaults, until {@link Settlement} looks at the write's earlier changes.
+ * committed row, or defaults, until {@link FinalRows#fold} looks at the write's earlier changes.
  * Thread-safe.
  */
 public final class PatchStream {

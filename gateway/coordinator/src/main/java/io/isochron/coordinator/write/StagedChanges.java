@@ -7,7 +7,6 @@ import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
-import io.isochron.catalog.state.WriteBasis.Filled;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ByShard;
@@ -16,15 +15,14 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.KeyedRow;
 import io.isochron.core.batch.StoredRow;
-import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSource;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.ChangeFold;
+import io.isochron.nodeapi.DerivedStreams;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.StageCalls;
 import io.isochron.nodeapi.StagedChunk;
@@ -37,10 +35,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,13 +57,46 @@ final class StagedChanges implements StagedRows {
    * @param staged what they add up to
    * @param before the first stream that is left out
    * @param running earlier ones that are left out too
+   * @param derivedEnd the first place that is left out of the one derived stream that counts, if
+   *     any
    */
   record Streams(
       List<Staged> staged,
       Map<Long, Patch> patches,
       long before,
       Set<Long> running,
-      FormerDefaults formerDefaults) {}
+      FormerDefaults formerDefaults,
+      StagedChunk.@Nullable Place derivedEnd) {
+    Streams(
+        List<Staged> staged,
+        Map<Long, Patch> patches,
+        long before,
+        Set<Long> running,
+        FormerDefaults formerDefaults) {
+      this(staged, patches, before, running, formerDefaults, null);
+    }
+
+    Streams withStaged(List<Staged> sum) {
+      return new Streams(sum, patches, before, running, formerDefaults, derivedEnd);
+    }
+
+    /** These, followed by the derived chunks before a place. */
+    Streams under(List<Staged> derived, StagedChunk.Place end) {
+      return new Streams(Write.sum(staged, derived), patches, before, running, formerDefaults, end);
+    }
+
+    private boolean includes(long write, StagedChunk.Place place) {
+      return derivedEnd != null && place.stream() == derivedEnd.stream()
+          ? place.sequence() < derivedEnd.sequence()
+          : PartStreams.openedAt(write, place.stream()) < before
+              && !running.contains(place.stream());
+    }
+
+    /** No stream from this one on is among them. */
+    private long end() {
+      return derivedEnd == null ? before : derivedEnd.stream() + 1;
+    }
+  }
 
   private final Writes writes;
   private final long write;
@@ -131,7 +160,7 @@ final class StagedChanges implements StagedRows {
                   KeyRange.ALL,
                   List.copyOf(found.keySet()),
                   table.schema().valueIds(),
-                  (_, fold) -> fold.all())
+                  ChangeFold::all)
               .forEach(page -> putRows(page, found));
           IntStream.of(places).forEach(place -> rows[place] = found.get(keys.get(place)));
         });
@@ -149,146 +178,59 @@ final class StagedChanges implements StagedRows {
 
   @Override
   public BatchCursor changes(int shard, KeyRange range, int[] valueIds) {
-    return pages(shard, range, null, valueIds, (_, fold) -> fold.all());
+    return pages(shard, range, null, valueIds, ChangeFold::all);
   }
 
-  /**
-   * Gives the final rows of a shard's keys that were changed again with only some columns.
-   *
-   * @param wasReadAlone whether the table is among the {@code readTables} of its write's basis
-   * @param duplicate makes the error for a generated key that another change has met
-   */
-  void refold(
-      int shard,
-      boolean wasReadAlone,
-      Function<byte[], IsochronException> duplicate,
-      Consumer<Batch> sink) {
-    finalRows(shard, (order, fold) -> repeatedKeys(order, fold, wasReadAlone, duplicate), sink);
-  }
-
-  /**
-   * Gives the final rows of a shard's keys that were made whole without a part's change to them.
-   */
-  void mergeWithParts(int shard, Map<Long, Filled> filled, Consumer<Batch> sink) {
+  /** The same changes, with more of their streams taken for patches. */
+  StagedChanges withPatches(Map<Long, Patch> more) {
     Map<Long, Patch> patches = new TreeMap<>(streams.patches);
-    filled.forEach(
-        (stream, how) -> {
-          if (how.table() == table.id()) {
-            patches.put(stream, how.asPatchOf(table.schema()));
-          }
-        });
-    if (!patches.equals(streams.patches)) {
-      Streams asPatches =
-          new Streams(
-              streams.staged, patches, streams.before, streams.running, streams.formerDefaults);
-      new StagedChanges(writes, write, asPatches, table, rules, maxWait)
-          .finalRows(shard, (order, fold) -> keysOfBoth(order, fold, filled.keySet()), sink);
+    patches.putAll(more);
+    return new StagedChanges(
+        writes,
+        write,
+        new Streams(
+            streams.staged,
+            patches,
+            streams.before,
+            streams.running,
+            streams.formerDefaults,
+            streams.derivedEnd),
+        table,
+        rules,
+        maxWait);
+  }
+
+  /** The final rows of those of some ascending keys whose last change is a patch's upsert. */
+  BatchCursor patched(int shard, List<byte[]> keys) {
+    return keys.isEmpty()
+        ? () -> null
+        : pages(shard, KeyRange.ALL, keys, table.schema().valueIds(), ChangeFold::patched);
+  }
+
+  /** Gives the reader the stream of each of a page's chunks, and their fold. */
+  void forEachPage(int shard, int[] valueIds, BiConsumer<List<Long>, ChangeFold> reader) {
+    for (byte[] from = KeyRange.ALL.from(); from != null; ) {
+      Page page = read(shard, new KeyRange(from, null), null, valueIds);
+      reader.accept(page.order(), page.fold(valueIds));
+      from = page.end;
     }
   }
 
-  /** The keys in which one of some streams follows a part, unless a statement has deleted them. */
-  private static Set<byte[]> keysOfBoth(List<Long> order, ChangeFold fold, Set<Long> filled) {
-    Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-    List<byte[]> deleted = new ArrayList<>();
-    for (ChangeFold.Repeat repeat : fold.repeats()) {
-      boolean followsPart = PartStreams.isPart(order.get(repeat.earlier()));
-      if (followsPart && filled.contains(order.get(repeat.later()))) {
-        keys.add(repeat.key());
-      } else if (!followsPart && repeat.followsDelete()) {
-        deleted.add(repeat.key());
-      }
-    }
-    deleted.forEach(keys::remove);
-    return keys;
-  }
-
-  /** The choice gives keys in ascending order. */
-  private void finalRows(
-      int shard, BiFunction<List<Long>, ChangeFold, Set<byte[]>> choice, Consumer<Batch> sink) {
-    pages(shard, KeyRange.ALL, null, new int[0], choice.andThen(StagedChanges::asBatch))
-        .forEach(
-            repeated -> {
-              List<byte[]> keys =
-                  IntStream.range(0, repeated.rows()).mapToObj(repeated.keys()::get).toList();
-              pages(
-                      shard,
-                      KeyRange.ALL,
-                      keys,
-                      table.schema().valueIds(),
-                      (_, fold) -> fold.patched())
-                  .forEach(sink);
-            });
-  }
-
-  private Set<byte[]> repeatedKeys(
-      List<Long> order,
-      ChangeFold fold,
-      boolean wasReadAlone,
-      Function<byte[], IsochronException> duplicate) {
-    Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-    for (ChangeFold.Repeat repeat : fold.repeats()) {
-      long earlier = order.get(repeat.earlier());
-      long later = order.get(repeat.later());
-      if (wasReadAlone && PartStreams.isPart(earlier) && !PartStreams.isPart(later) && later < 0) {
-        throw SqlState.NOT_SUPPORTED.error(
-            "a part has changed a row of \"%s\" on which a statement before write_id() relied, and nothing was saved; call write_id() first"
-                .formatted(table.name()));
-      }
-      if (generatesKeys(later) && !repeat.followsDelete()
-          || generatesKeys(earlier) && !mayKnowOf(later, earlier)) {
-        throw duplicate.apply(repeat.key());
-      }
-      if (streams.patches.containsKey(later)) {
-        keys.add(repeat.key());
-      }
-    }
-    return keys;
-  }
-
-  private static Batch asBatch(Set<byte[]> keys) {
-    BytesVector ascending = new BytesVector(keys.size());
-    keys.forEach(ascending::append);
-    return new Batch(keys.size(), new int[] {ColumnIds.KEY}, new Vector[] {ascending});
-  }
-
-  private boolean generatesKeys(long stream) {
-    Patch patch = streams.patches.get(stream);
-    return patch != null && patch.generatesKeys();
-  }
-
-  /** Whether a stream can mean the rows of another. Parts run side by side, and so do not. */
-  private boolean mayKnowOf(long stream, long other) {
-    return !PartStreams.isPart(stream) && stream > PartStreams.openedAt(write, other);
-  }
-
-  /** The reader is given each page's fold, and the stream of each of its chunks. */
   private BatchCursor pages(
       int shard,
       KeyRange range,
       @Nullable List<byte[]> keys,
       int[] valueIds,
-      BiFunction<List<Long>, ChangeFold, Batch> reader) {
-    Manifest whole = shards.get(shard);
-    int[] columns = ColumnIds.union(valueIds, ColumnIds.KEY, ColumnIds.OP);
+      Function<ChangeFold, Batch> reader) {
     return new BatchCursor() {
       private byte @Nullable [] from = range.from();
 
       @Override
       public @Nullable Batch next() {
-        for (byte[] first = from; whole != null && first != null; first = from) {
-          KeyRange rest = new KeyRange(first, range.to());
-          Page page =
-              read(
-                  new StageCalls.Peek(
-                      write,
-                      new CopyId(table.id(), shard),
-                      whole,
-                      streams.before,
-                      columns,
-                      rest,
-                      keys == null ? null : within(keys, rest)));
+        for (byte[] first = from; shards.containsKey(shard) && first != null; first = from) {
+          Page page = read(shard, new KeyRange(first, range.to()), keys, valueIds);
           from = page.end;
-          Batch changes = page.fold(present.defaults().project(valueIds), reader);
+          Batch changes = reader.apply(page.fold(valueIds));
           if (changes.rows() > 0) {
             return changes;
           }
@@ -310,7 +252,7 @@ final class StagedChanges implements StagedRows {
 
     void add(StageCalls.Findings reply) {
       for (StageCalls.Finding chunk : reply.chunks()) {
-        if (!streams.running.contains(chunk.place().stream())
+        if (streams.includes(write, chunk.place())
             && findings.putIfAbsent(chunk.place(), chunk) == null) {
           sum = sum.plus(chunk.manifest());
         }
@@ -320,7 +262,10 @@ final class StagedChanges implements StagedRows {
       }
     }
 
-    /** Rows that an earlier owner's commit has merged would hide the values of a later part. */
+    /**
+     * A gateway of format 4 stages the rows that its COMMIT merges as one more statement, where
+     * they would hide the values of a later part.
+     */
     private void requireNoLatePart() {
       long firstMerge = Long.MAX_VALUE;
       long lastPart = 0;
@@ -329,6 +274,7 @@ final class StagedChanges implements StagedRows {
         if (PartStreams.isPart(stream)) {
           lastPart = Math.max(lastPart, PartStreams.openedAt(write, stream));
         } else if (stream > 0
+            && !DerivedStreams.isDerived(stream)
             && chunk.manifest().rows() == 0
             && !streams.patches.containsKey(stream)) {
           firstMerge = Math.min(firstMerge, stream);
@@ -341,23 +287,31 @@ final class StagedChanges implements StagedRows {
       }
     }
 
-    Batch fold(Batch wanted, BiFunction<List<Long>, ChangeFold, Batch> reader) {
+    private List<StageCalls.Finding> withRows() {
+      return findings.values().stream().filter(chunk -> chunk.rows().length > 0).toList();
+    }
+
+    List<Long> order() {
+      return withRows().stream().map(chunk -> chunk.place().stream()).toList();
+    }
+
+    ChangeFold fold(int[] valueIds) {
       requireNoLatePart();
-      int[] columns = ColumnIds.union(wanted.ids(), ColumnIds.KEY, ColumnIds.OP);
-      List<Long> order = new ArrayList<>();
+      int[] columns = ColumnIds.union(valueIds, ColumnIds.KEY, ColumnIds.OP);
+      List<Long> order = order();
       List<Batch> changes = new ArrayList<>();
       List<@Nullable Patch> patches = new ArrayList<>();
-      for (StageCalls.Finding chunk : findings.values()) {
-        if (chunk.rows().length > 0) {
-          Batch rows = PackedBatch.wrap(new ByteSource(chunk.rows())).unpack();
-          rows = end == null ? rows : rows.slice(0, rows.keys().lowerBound(end));
-          changes.add(table.schemas().getLast().conform(rows).project(columns));
-          order.add(chunk.place().stream());
-          patches.add(streams.patches.get(chunk.place().stream()));
-        }
+      for (StageCalls.Finding chunk : withRows()) {
+        Batch rows = PackedBatch.wrap(new ByteSource(chunk.rows())).unpack();
+        rows = end == null ? rows : rows.slice(0, rows.keys().lowerBound(end));
+        changes.add(table.schemas().getLast().conform(rows).project(columns));
+        patches.add(streams.patches.get(chunk.place().stream()));
       }
-      return reader.apply(
-          order, new ChangeFold(changes, patches, wanted, chunk -> rulesOf(order.get(chunk))));
+      return new ChangeFold(
+          changes,
+          patches,
+          present.defaults().project(valueIds),
+          chunk -> rulesOf(order.get(chunk)));
     }
   }
 
@@ -366,7 +320,16 @@ final class StagedChanges implements StagedRows {
         stream, _ -> streams.formerDefaults.of(table.id(), stream).map(rules).orElse(present));
   }
 
-  private Page read(StageCalls.Peek request) {
+  private Page read(int shard, KeyRange range, @Nullable List<byte[]> keys, int[] valueIds) {
+    StageCalls.Peek request =
+        new StageCalls.Peek(
+            write,
+            new CopyId(table.id(), shard),
+            shards.getOrDefault(shard, Manifest.EMPTY),
+            streams.end(),
+            ColumnIds.union(valueIds, ColumnIds.KEY, ColumnIds.OP),
+            range,
+            keys == null ? null : within(keys, range));
     Page page = new Page();
     Map<String, String> refusals = new TreeMap<>();
     Peers peers = writes.peers();

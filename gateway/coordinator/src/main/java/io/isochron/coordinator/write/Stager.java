@@ -166,6 +166,10 @@ final class Stager {
     cuts.add(stream + 1);
   }
 
+  void dropCuts() {
+    cuts.clear();
+  }
+
   void removeSavepointsFrom(long stream) {
     savepoints.tailSet(stream, true).clear();
   }
@@ -204,6 +208,11 @@ final class Stager {
       awaitOldest();
     }
     return Write.staged(manifests);
+  }
+
+  /** Every chunk so far of the stream that it began with lies before this, and no later one. */
+  StagedChunk.Place nextPlace() {
+    return new StagedChunk.Place(ownStream, sequence);
   }
 
   void close() {

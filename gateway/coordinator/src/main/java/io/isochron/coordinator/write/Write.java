@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
-import io.isochron.catalog.machine.Branches;
 import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Manifest;
@@ -64,9 +63,6 @@ public final class Write {
     }
   }
 
-  /** A shared write at a moment when no stream was running. */
-  private record Frozen(OpenWrite open, StagedChanges.Streams streams) {}
-
   private final Writes writes;
   private final long id;
   private final String user;
@@ -104,16 +100,14 @@ public final class Write {
   /** Carries every statement until the write is shared. */
   private final OwnStreams own;
 
-  /** What had been staged when {@link #settle} ran, and what that added. */
-  private List<Staged> settled = List.of();
+  /** The index of the log entry that gave it to this connection. */
+  private long epoch;
 
-  private List<Staged> corrections = List.of();
+  /** Null until {@link #freeze}, and after that too if its statements' rows are final. */
+  private @Nullable FinalRows finalRows;
 
-  /** As {@link #refold} found it, if it was shared. */
-  private @Nullable Frozen refolded;
-
-  /** As {@link #freeze} found it. */
-  private @Nullable Frozen frozen;
+  /** What the catalog had of its statements at {@link #freeze}. */
+  private List<Staged> frozen = List.of();
 
   private CommitGuard guard = CommitGuard.NONE;
   private final WriteBranch branch;
@@ -127,6 +121,7 @@ public final class Write {
     Command.Claim claim = open.claim();
     this.writes = writes;
     this.id = id;
+    epoch = id;
     user = open.user();
     this.maxWait = maxWait;
     tables = new TreeSet<>(claim.tables());
@@ -243,15 +238,13 @@ public final class Write {
     List<Staged> mine = staging().drain();
     own.close();
     if (!mine.isEmpty()) {
-      openStream(List.of(), true).finish(mine, own.patches());
+      openStream(List.of()).finish(mine, own.patches());
     }
   }
 
-  private JoinedStream openStream(List<Integer> changed, boolean counted) {
+  private JoinedStream openStream(List<Integer> changed) {
     return writes.openStream(
-        new Command.OpenStream(id, user, changed, readDelta, null, Format.written() >= 4),
-        counted,
-        maxWait);
+        new Command.OpenStream(id, user, changed, readDelta, null, Format.written() >= 4), maxWait);
   }
 
   /** What {@link WriteBasis#filled} is to say. */
@@ -273,24 +266,27 @@ public final class Write {
   }
 
   /** It has been resumed. Streams may have taken its tables without knowing of its delta. */
-  void goOnFrom(@Nullable WriteBasis found) {
+  void goOnFrom(@Nullable WriteBasis found, long takenAt) {
+    epoch = takenAt;
     basis = found;
     readDelta = found == null ? null : found.readDelta();
     unchecked.addAll(tables);
-    resumption.discardEarlierSettlements();
   }
 
   /** What to tell its client of a failure, since another connection may have resumed it. Blocks. */
   public IsochronException explain(IsochronException error) {
-    return shared && !committed ? resumption.explain(error) : error;
+    return shared && !committed ? resumption.explain(error, ended) : error;
   }
 
   /** Begins a statement that changes a table which this write holds. */
   public ChangeStream stream(int table) {
     invariant(tables.contains(table), "a write changes only the tables that it holds");
+    if (finalRows != null) {
+      return finalRows.stream(this::statementFailed);
+    }
     if (shared) {
       // Only the catalog can order this statement among those of other connections.
-      JoinedStream stream = openStream(List.of(table), true);
+      JoinedStream stream = openStream(List.of(table));
       if (oldestMark != null) {
         stream.makeUndoable();
         undoable.add(stream);
@@ -346,33 +342,11 @@ public final class Write {
 
   /** Sends its changes so far to the nodes, and reads them back. If shared, it must be frozen. */
   public StagedRows staged(Table table, Function<Table, WholeRows> rules) {
-    return readBack(table, rules);
-  }
-
-  private StagedChanges readBack(Table table, Function<Table, WholeRows> rules) {
-    if (frozen != null) {
-      return new StagedChanges(writes, id, frozen.streams, table, rules, maxWait);
+    if (finalRows != null) {
+      return finalRows.staged(table, rules);
     }
     invariant(!shared, "only a stream can say what a shared write has staged");
     return new StagedChanges(writes, id, staging().soFar(), table, rules, maxWait);
-  }
-
-  /** Gives a shared write as it stands. It will commit only if nobody has added to that. */
-  public OpenWrite freeze() {
-    frozen = null;
-    OpenWrite open = idle();
-    long next = writes.peers().catalog().state().index() + 1;
-    frozen =
-        new Frozen(
-            open,
-            new StagedChanges.Streams(
-                open.staged(), open.patches(), next, Set.of(), own.formerDefaults()));
-    return open;
-  }
-
-  /** What a shared write's statements have changed, without what has followed {@link #refold}. */
-  public StagedRows stagedByStatements(Table table, Function<Table, WholeRows> rules) {
-    return new StagedChanges(writes, id, requireNonNull(refolded).streams, table, rules, maxWait);
   }
 
   private void statementFailed() {
@@ -497,70 +471,45 @@ public final class Write {
     return own;
   }
 
-  /**
-   * Puts right the rows that the nodes cannot, as their defaults are computed or have been changed
-   * since, and refuses a generated key that another stream has met. It must come after the last
-   * statement, and before any constraint looks at the final rows.
-   */
-  public void refold(
-      Function<Table, WholeRows> rules, BiFunction<Table, byte[], IsochronException> duplicate) {
-    Map<Long, Patch> patches = shared ? freeze().patches() : own.patches();
-    refolded = frozen;
-    // A part counts as earlier than the statements that could not yet see it.
-    WriteBasis alone = frozen == null || frozen.open.parts().isEmpty() ? null : basis;
-    List<Integer> readAlone = alone == null ? List.of() : alone.readTables();
-    Map<Long, Filled> filled = alone == null ? Map.of() : alone.filled();
-    List<Integer> changedAlone =
-        Stream.concat(readAlone.stream(), filled.values().stream().map(Filled::table)).toList();
-    if (patches.isEmpty() && changedAlone.isEmpty()) {
-      return;
-    }
-    CatalogState seen = Branches.seenBy(writes.peers().catalog().state(), id);
-    for (Table table : Refold.tables(seen, patches, changedAlone, own.formerDefaults())) {
-      new Refold(table, rules.apply(table), () -> streamAfterAll(table.id()))
-          .run(
-              writes.peers().scheduler(),
-              readBack(table, rules),
-              readAlone.contains(table.id()),
-              filled,
-              key -> duplicate.apply(table, key));
-    }
+  /** The same, for a write that ends without having been shared. */
+  private OwnStreams lastStaging() {
+    own.stayUnshared();
+    return staging();
   }
 
-  /** Whether {@link #refold} may have anything to do. */
-  public boolean mayRefold() {
+  /** Whether it must {@link #freeze} before it commits. */
+  public boolean mustFreeze() {
     return shared || !own.patches().isEmpty();
   }
 
-  private ChangeStream streamAfterAll(int table) {
-    if (refolded == null) {
-      return stream(table);
-    }
-    // That its rows are not counted also tells a later owner that they are merged ones.
-    JoinedStream stream = openStream(List.of(), false);
-    if (!stream.directlyFollows(refolded.open)) {
-      stream.fail();
-      throw stillRunning();
-    }
-    return stream;
-  }
-
   /**
-   * Puts right the rows of statements that named only some columns. It must come between the last
-   * change and {@link #commit}.
+   * Ends its statements, and folds their changes into its {@link #finalRows}. It will commit only
+   * if nobody has added to them. Whatever it changes from now on counts for its own commit alone.
+   *
+   * @param duplicate makes the error for a generated key that another stream has met
    */
-  public void settle(Function<Table, WholeRows> rules) {
-    if (!shared && own.patches().isEmpty()) {
+  public void freeze(
+      Function<Table, WholeRows> rules, BiFunction<Table, byte[], IsochronException> duplicate) {
+    if (!mustFreeze()) {
       return;
     }
-    OpenWrite open = frozen != null ? frozen.open : idle();
-    Map<Long, Patch> patches = shared ? open.patches() : own.patches();
-    if (!patches.isEmpty()) {
-      settled = shared ? open.staged() : staging().drain();
-      corrections =
-          new Settlement(writes, id, resumption.settlingStream(), patches, rules, maxWait)
-              .run(settled);
-    }
+    invariant(finalRows == null, "a write's owner folds it once");
+    CatalogState state = latest();
+    OpenWrite open = requireIdle(state);
+    frozen = open.staged();
+    StagedChanges.Streams statements =
+        shared
+            ? new StagedChanges.Streams(
+                frozen, open.patches(), state.index() + 1, Set.of(), own.formerDefaults())
+            : lastStaging().soFar();
+    finalRows = new FinalRows(writes, id, epoch, statements, maxWait);
+    // A part counts as earlier than the statements that could not yet see it.
+    finalRows.fold(open.parts().isEmpty() ? null : basis, rules, duplicate);
+  }
+
+  /** For a shared write that has been frozen. */
+  public FinalRows finalRows() {
+    return requireNonNull(finalRows);
   }
 
   /**
@@ -616,13 +565,15 @@ public final class Write {
       Sealing sealing = Sealing.carrying(writes.peers(), id, unsent);
       return commit(sealing.staged(), sealing, fingerprint);
     }
-    List<Staged> unshared = shared ? List.of() : staging().drain();
-    OpenWrite open = idle();
-    if (!(open.patches().isEmpty() && own.patches().isEmpty())
-        && !sum(unshared, open.staged()).equals(settled)) {
+    List<Staged> unshared = shared ? List.of() : lastStaging().drain();
+    OpenWrite open = requireIdle(latest());
+    invariant(
+        finalRows != null || epoch == id && open.patches().isEmpty() && own.patches().isEmpty(),
+        "a write that is resumed, or has patches, is frozen before it commits");
+    if (finalRows != null && !frozen.equals(open.staged())) {
       throw stillRunning();
     }
-    List<Staged> mine = sum(unshared, corrections);
+    List<Staged> mine = finalRows == null ? unshared : sum(unshared, finalRows.additions());
     return commit(
         mine,
         new Sealing(writes.peers(), id, Staged.withChunks(sum(mine, open.staged())))
@@ -654,6 +605,9 @@ public final class Write {
     ended = true;
     brevity.keep();
     own.close();
+    if (finalRows != null) {
+      finalRows.close();
+    }
     undoable.forEach(JoinedStream::end);
     writes.leases().drop(id);
   }
@@ -663,35 +617,37 @@ public final class Write {
         "write " + id + " was rolled back because a joined stream was still running at COMMIT");
   }
 
-  /** With all that other connections have done to it. Refuses if one has resumed it. */
-  private OpenWrite asItStands() {
+  /** A state with all that other connections have done to it. */
+  private CatalogState latest() {
     Catalog catalog = writes.peers().catalog();
-    OpenWrite open =
-        requireOpen(
-            shared
-                ? Futures.join(catalog.fresh(OwnedWrites.atLeastAMoment(maxWait)))
-                : catalog.state(),
-            id);
+    return shared
+        ? Futures.join(catalog.fresh(OwnedWrites.atLeastAMoment(maxWait)))
+        : catalog.state();
+  }
+
+  /** Refuses if another connection has resumed it. */
+  private OpenWrite requireOwn(CatalogState state) {
+    OpenWrite open = requireOpen(state, id);
     if (shared) {
-      open.requireOwner(catalog.boot());
+      open.requireOwner(writes.peers().catalog().boot());
     }
     return open;
   }
 
-  /** The write as it stands now, with no stream running. */
-  private OpenWrite idle() {
-    OpenWrite open = asItStands();
+  private OpenWrite asItStands() {
+    return requireOwn(latest());
+  }
+
+  /** Also refuses if a stream is running. */
+  private OpenWrite requireIdle(CatalogState state) {
+    OpenWrite open = requireOwn(state);
     long first = open.streams().isEmpty() ? 0 : Collections.min(open.streams().keySet());
     if (PartStreams.isPart(first)) {
       throw SqlState.ROLLED_BACK.error(
           "write %d was rolled back because its part %d had not finished at COMMIT; send a failed part again first"
               .formatted(id, PartStreams.partOf(first)));
     }
-    if (!open.streams().isEmpty()
-        || frozen != null && !frozen.open.staged().equals(open.staged())
-        || refolded != null
-            && !(refolded.open.parts().equals(open.parts())
-                && refolded.open.patches().equals(open.patches()))) {
+    if (!open.streams().isEmpty()) {
       throw stillRunning();
     }
     if (shared && readDelta != null) {

@@ -144,7 +144,7 @@ public final class Writes {
       @Nullable Long readDelta,
       Duration maxWait) {
     return openStream(
-        new Command.OpenStream(write, user, List.of(table), readDelta, login), true, maxWait);
+        new Command.OpenStream(write, user, List.of(table), readDelta, login), maxWait);
   }
 
   /**
@@ -164,17 +164,17 @@ public final class Writes {
     Command.OpenStream stream =
         new Command.OpenStream(write, user, List.of(table), readDelta, login);
     long index = leases.take(new Command.OpenPart(stream, part), maxWait);
-    return new JoinedStream(this, write, PartStreams.id(write, part, index), true, maxWait);
+    return new JoinedStream(this, write, PartStreams.id(write, part, index), maxWait);
   }
 
   /** Becomes the gateway of a shared write. The one before can no longer end it. */
   public Write takeOver(long write, String user, @Nullable Login login, Duration maxWait) {
-    leases.takeOver(new Command.TakeOver(write, user, login), maxWait);
+    long epoch = leases.takeOver(new Command.TakeOver(write, user, login), maxWait);
     try {
       OpenWrite open = Write.requireOpen(peers.catalog().state(), write);
       Command.Claim claim = new Command.Claim(open.tables(), null, open.label(), true);
       Write resumed = new Write(this, write, new Command.Open(user, claim), maxWait);
-      resumed.goOnFrom(open.basis());
+      resumed.goOnFrom(open.basis(), epoch);
       return resumed;
     } catch (IsochronException e) {
       leases.drop(write);
@@ -182,8 +182,8 @@ public final class Writes {
     }
   }
 
-  JoinedStream openStream(Command.OpenStream open, boolean counted, Duration maxWait) {
-    return new JoinedStream(this, open.write(), leases.take(open, maxWait), counted, maxWait);
+  JoinedStream openStream(Command.OpenStream open, Duration maxWait) {
+    return new JoinedStream(this, open.write(), leases.take(open, maxWait), maxWait);
   }
 
   /** Readies changes for a stream, on the thread that made them. The caller may reuse its batch. */

@@ -1,7 +1,5 @@
 package io.isochron.gateway.change;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isochron.catalog.state.Reference;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.StagedRows;
@@ -61,7 +59,7 @@ public final class ReferentialActions {
   public static void beforeCommit(SessionState session) {
     Write write = session.transaction().ownWrite();
     if (write != null) {
-      write.refold(
+      write.freeze(
           table -> ChangeLayout.rulesOf(table, session),
           (table, key) ->
               Violations.of(
@@ -177,9 +175,6 @@ public final class ReferentialActions {
         }
         if (writer != null) {
           waiting.addAll(writer.finishUnchecked());
-          if (isShared()) {
-            var _ = session.transaction().freeze();
-          }
         }
       } finally {
         if (writer != null) {
@@ -190,9 +185,7 @@ public final class ReferentialActions {
 
     /** Leaves out the rows that a shared write's statements have changed. */
     private Consumer<Rows> unlessOwn(Consumer<Rows> sink) {
-      StagedRows own =
-          requireNonNull(session.transaction().ownWrite())
-              .stagedByStatements(child, ChangeLayout::rulesOf);
+      StagedRows own = session.transaction().finalRows().ofStatements(child, ChangeLayout::rulesOf);
       ChangeLayout layout = new ChangeLayout(child, columns);
       return rows -> {
         var found = own.find(layout.arrange(rows, ColumnIds.DELETE).keys());

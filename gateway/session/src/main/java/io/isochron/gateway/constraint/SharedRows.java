@@ -1,15 +1,13 @@
 package io.isochron.gateway.constraint;
 
-import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Reference;
-import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.FinalRows;
 import io.isochron.coordinator.write.StagedRows;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.run.Futures;
 import io.isochron.core.schema.Constraint;
 import io.isochron.gateway.session.SessionState;
-import io.isochron.gateway.session.Transaction;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -21,20 +19,14 @@ public final class SharedRows {
 
   private SharedRows() {}
 
-  /** Freezes the write. The sink takes over what its rows have taken from foreign keys' parents. */
+  /** The sink takes over what the frozen write's rows have taken from foreign keys' parents. */
   public static void watchAll(SessionState session, Consumer<Departures> sink) {
-    Transaction transaction = session.transaction();
-    OpenWrite write = transaction.freeze();
+    FinalRows rows = session.transaction().finalRows();
     try (LatestRows latest = new LatestRows(session)) {
-      for (int id : write.staged().stream().map(Staged::table).distinct().toList()) {
+      for (int id : rows.tables()) {
         Table table = latest.state().tables().get(id);
         if (table != null && table.droppedAt() == 0 && latest.state().checksRowsOf(table)) {
-          watch(
-              session,
-              latest,
-              table,
-              write.patches().values().stream().anyMatch(it -> it.table() == id),
-              sink);
+          watch(session, latest, table, rows.isPatched(id), sink);
         }
       }
     }

@@ -481,7 +481,7 @@ public final class SessionState {
         throw ending.releaseAfter(e, settings());
       }
     }
-    Long delta = ending.commit(settings(), rowRules, client::requireConnected);
+    Long delta = ending.commit(settings(), client::requireConnected);
     if (delta != null) {
       noteCommit(delta);
     }

@@ -13,6 +13,7 @@ import io.isochron.catalog.state.WriteBasis;
 import io.isochron.coordinator.write.AutocommitWrite;
 import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.coordinator.write.CommitGuard;
+import io.isochron.coordinator.write.FinalRows;
 import io.isochron.coordinator.write.StagedRows;
 import io.isochron.coordinator.write.TableQueues;
 import io.isochron.coordinator.write.WholeRows;
@@ -418,16 +419,16 @@ public final class Transaction {
   }
 
   boolean mayHaveUnchecked() {
-    return write != null && write.mayRefold() || checks != null && !checks.isEmpty();
+    return write != null && write.mustFreeze() || checks != null && !checks.isEmpty();
   }
 
   public boolean ownsSharedWrite() {
     return write != null && write.isShared();
   }
 
-  /** As {@link Write#freeze}. */
-  public OpenWrite freeze() {
-    return requireNonNull(write).freeze();
+  /** As {@link Write#finalRows}. */
+  public FinalRows finalRows() {
+    return requireNonNull(write).finalRows();
   }
 
   public Overlay overlay() {
@@ -838,8 +839,7 @@ public final class Transaction {
    * @param requireClient throws if the client has gone. It may have looked for the label before the
    *     catalog knew of it.
    */
-  @Nullable Long commit(
-      Settings settings, Function<Table, WholeRows> rules, Runnable requireClient) {
+  @Nullable Long commit(Settings settings, Runnable requireClient) {
     try {
       joined.requireLabel(settings);
     } catch (IsochronException e) {
@@ -866,7 +866,6 @@ public final class Transaction {
       if (ending.hasLabel()) {
         requireClient.run();
       }
-      ending.settle(rules);
       ending.guardBy(guard);
       return ending.commit(fingerprint);
     } finally {

@@ -5,6 +5,7 @@ import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Scheduler;
+import io.isochron.nodeapi.DerivedStreams;
 import io.isochron.nodeapi.PatchCalls;
 import io.isochron.rpc.Network;
 import java.util.List;
@@ -37,7 +38,9 @@ public final class SettleServer {
     ShardStage shard = stage.shard(request.shard());
     shard.dropDiscarded(request.staged());
     List<ShardStage.Entry> entries =
-        shard.entries().stream().filter(it -> !PatchCalls.settles(it.place.stream())).toList();
+        shard.entries().stream()
+            .filter(it -> !DerivedStreams.isDerived(it.place.stream()))
+            .toList();
     if (!entries.stream()
         .map(it -> it.manifest)
         .reduce(Manifest.EMPTY, Manifest::plus)

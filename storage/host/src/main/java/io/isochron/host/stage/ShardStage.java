@@ -9,7 +9,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.MemoryBudget.Need;
-import io.isochron.nodeapi.PatchCalls;
+import io.isochron.nodeapi.DerivedStreams;
 import io.isochron.nodeapi.StagedChunk;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,8 +75,8 @@ public final class ShardStage {
   private boolean pinned;
   private boolean sealed;
 
-  /** Whether it was sealed with rows that settle its write, and still has them. */
-  private boolean settled;
+  /** The derived stream that it was sealed with, until a later owner discards that. */
+  private @Nullable Long sealedDerived;
 
   private boolean applied;
 
@@ -118,12 +118,10 @@ public final class ShardStage {
   synchronized boolean sealIfWhole(Manifest manifest) {
     boolean isWhole = matches(manifest) && arriving.keySet().stream().allMatch(this::ignores);
     sealed |= isWhole;
-    settled |= isWhole && hasSettlingRows();
+    if (isWhole && !entries.isEmpty() && DerivedStreams.isDerived(entries.lastKey().stream())) {
+      sealedDerived = entries.lastKey().stream();
+    }
     return isWhole;
-  }
-
-  private boolean hasSettlingRows() {
-    return !entries.isEmpty() && PatchCalls.settles(entries.lastKey().stream());
   }
 
   /** It has been read back after its write's commit, which may rest on an earlier run's seal. */
@@ -133,12 +131,19 @@ public final class ShardStage {
 
   /** Whether a commit may rest on it as it is, so that only a former gateway would change it. */
   synchronized boolean isFinal(boolean hasCommitted) {
-    return settled || sealed && hasCommitted;
+    return sealedDerived != null || sealed && hasCommitted;
   }
 
-  /** Whether a gateway may add a chunk. The rows that settle a write follow its first seal. */
+  /**
+   * Whether a gateway may add a chunk. A seal ends its owner's rows, but until the commit a later
+   * owner may derive its own.
+   */
   synchronized boolean takes(StagedChunk.Place place, boolean hasCommitted) {
-    return !sealed || PatchCalls.settles(place.stream()) && !isFinal(hasCommitted);
+    return !sealed
+        || !hasCommitted
+            && DerivedStreams.isDerived(place.stream())
+            && (sealedDerived == null
+                || DerivedStreams.epochOf(place.stream()) > DerivedStreams.epochOf(sealedDerived));
   }
 
   /**
@@ -207,22 +212,23 @@ public final class ShardStage {
   }
 
   /**
-   * As {@link #matches}, for the manifest of a commit. If that has no settled rows, those here are
-   * a former gateway's, and are forgotten.
+   * As {@link #matches}, for the manifest of a commit. If that has no derived rows, those here are
+   * a former owner's, which a gateway of format 4 or less may not have discarded. They are
+   * forgotten.
    */
   synchronized boolean matchesCommitted(Manifest manifest) {
     if (matches(manifest)) {
       return true;
     }
-    Map<StagedChunk.Place, Entry> settling =
-        entries.tailMap(new StagedChunk.Place(PatchCalls.FIRST_SETTLING_STREAM, 0));
+    Map<StagedChunk.Place, Entry> derived =
+        entries.tailMap(new StagedChunk.Place(DerivedStreams.FIRST, 0));
     Manifest surplus =
-        settling.values().stream().map(it -> it.manifest).reduce(Manifest.EMPTY, Manifest::plus);
+        derived.values().stream().map(it -> it.manifest).reduce(Manifest.EMPTY, Manifest::plus);
     if (!manifest.plus(surplus).hasSumOf(sum)) {
       return false;
     }
-    settling.values().forEach(this::uncache);
-    settling.clear();
+    derived.values().forEach(this::uncache);
+    derived.clear();
     recount();
     return true;
   }
@@ -244,10 +250,17 @@ public final class ShardStage {
       if (discards.discards(entry.place.stream())) {
         entries.remove(entry.place);
         uncache(entry);
-        settled &= !PatchCalls.settles(entry.place.stream());
       }
     }
+    if (sealedDerived != null && discards.discards(sealedDerived)) {
+      sealedDerived = null;
+    }
     recount();
+  }
+
+  /** No chunks, and the streams whose chunks it ignores. */
+  synchronized Manifest discards() {
+    return discards;
   }
 
   /** In the order in which they take effect. */

@@ -163,6 +163,8 @@ public final class StageFetcher {
       }
       Set<StagedChunk.Place> held = new TreeSet<>();
       wanted.shard().entries().forEach(entry -> held.add(entry.place));
+      // A former owner may want chunks that are ignored here, and would be sent for ever.
+      Manifest lacking = wanted.manifest.plus(wanted.shard().discards());
       // A peer that has already timed out gets longer, in case the network is merely slow.
       Duration timeout = seemedUp ? TIMEOUT : TIMEOUT.multipliedBy(3);
       List<StagedChunk> chunks =
@@ -170,7 +172,7 @@ public final class StageFetcher {
                   peers.call(
                       source,
                       StageCalls.FETCH,
-                      new StageCalls.Fetch(wanted.write, wanted.id, wanted.manifest, held),
+                      new StageCalls.Fetch(wanted.write, wanted.id, lacking, held),
                       timeout))
               .chunks();
       peers.scheduler().run(Scheduler.Pool.SYNC, () -> store(wanted, chunks));

@@ -7,6 +7,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Staged;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
@@ -108,11 +109,14 @@ public final class StageServer {
 
   /**
    * A write that is resumed after its seal can go on with such streams. No commit passes them over:
-   * it counts their chunks, discards them, or fails. A part would come before rows that are final.
+   * it counts their chunks, discards them, or fails. Before version 5 a part is refused, since the
+   * rows that a gateway of format 4 has derived may outlive its COMMIT, and would hide it.
    */
   private boolean isOpenStatement(long write, long stream) {
     OpenWrite open = catalog.state().writes().get(write);
-    return open != null && open.streams().containsKey(stream) && !PartStreams.isPart(stream);
+    return open != null
+        && open.streams().containsKey(stream)
+        && (Format.written() >= 5 || !PartStreams.isPart(stream));
   }
 
   private void store(Stage stage, List<StagedChunk> chunks) {

@@ -23,7 +23,7 @@ import io.isochron.engine.CopyId;
 import io.isochron.host.follow.Deletions;
 import io.isochron.host.follow.FollowedLog;
 import io.isochron.memorycatalog.MemoryLog;
-import io.isochron.nodeapi.PatchCalls;
+import io.isochron.nodeapi.DerivedStreams;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.StageCalls;
 import io.isochron.nodeapi.StagedChunk;
@@ -49,9 +49,9 @@ class FormerGatewayTest {
   private static final CopyId SHARD = new CopyId(1, 0);
   private static final Duration ANY_TIME = Duration.ofMinutes(1);
   private static final StagedChunk ROWS = chunk(1, 0, 10);
-  private static final StagedChunk SETTLED = chunk(PatchCalls.LAST_STREAM, 0, 11);
-  private static final StagedChunk LATE = chunk(PatchCalls.LAST_STREAM, 1, 12);
-  private static final StagedChunk RIVAL = chunk(PatchCalls.LAST_STREAM, 0, 13);
+  private static final StagedChunk SETTLED = chunk(DerivedStreams.of(1), 0, 11);
+  private static final StagedChunk LATE = chunk(DerivedStreams.of(1), 1, 12);
+  private static final StagedChunk RIVAL = chunk(DerivedStreams.of(1), 0, 13);
 
   @ParameterizedTest(name = "its peer has the late chunk: {0}")
   @ValueSource(booleans = {true, false})
@@ -72,6 +72,33 @@ class FormerGatewayTest {
           assertThat(node.has(ROWS, SETTLED)).isTrue();
           node.restart();
           assertThat(node.has(ROWS, SETTLED)).isTrue();
+        });
+  }
+
+  /** The last is the first owner's stream in format 4. */
+  @ParameterizedTest
+  @ValueSource(longs = {DerivedStreams.FIRST + 1, Long.MAX_VALUE})
+  void aLaterOwnersDerivedRowsReplaceThoseThatWereSealed(long formerStream) {
+    simulate(
+        node -> {
+          StagedChunk former = chunk(formerStream, 0, 11);
+          StagedChunk[] later = {
+            chunk(DerivedStreams.of(9), 0, 12), chunk(DerivedStreams.of(9), 1, 13)
+          };
+          node.send(ROWS, former);
+          node.seal(ROWS, former);
+          assertThatThrownBy(() -> node.send(chunk(formerStream, 1, 1)))
+              .hasMessageContaining("sealed");
+
+          node.send(later[0]);
+          node.send(later[1]);
+          Manifest committed = sum(later).plus(sum(ROWS)).plus(DerivedStreams.discardingBefore(9));
+          assertThat(node.shard().sealIfWhole(committed)).isTrue();
+          assertThatThrownBy(() -> node.send(chunk(DerivedStreams.of(9), 2, 1)))
+              .hasMessageContaining("sealed");
+
+          node.restart();
+          assertThat(node.shard().entries(committed)).hasSize(3);
         });
   }
 
@@ -99,7 +126,7 @@ class FormerGatewayTest {
           node.beforeNewFile = () -> sealed.add(node.shard().sealIfWhole(sum(ROWS, SETTLED)));
 
           int tooLargeForTheSharedLog = 64 << 10;
-          node.send(chunk(PatchCalls.LAST_STREAM, 1, tooLargeForTheSharedLog));
+          node.send(chunk(DerivedStreams.of(1), 1, tooLargeForTheSharedLog));
 
           assertThat(sealed).containsExactly(false);
         });

@@ -20,7 +20,7 @@ import io.isochron.engine.CopyId;
 import io.isochron.host.follow.Deletions;
 import io.isochron.host.follow.FollowedLog;
 import io.isochron.memorycatalog.MemoryLog;
-import io.isochron.nodeapi.PatchCalls;
+import io.isochron.nodeapi.DerivedStreams;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.StageCalls;
 import io.isochron.nodeapi.StagedChunk;
@@ -131,7 +131,7 @@ class StageServerTest {
 
           StagedChunk settled =
               new StagedChunk(
-                  SHARD, new StagedChunk.Place(PatchCalls.LAST_STREAM, 0), 0, 1, new byte[1]);
+                  SHARD, new StagedChunk.Place(DerivedStreams.of(1), 0), 0, 1, new byte[1]);
           Futures.join(
               here.network.call(
                   "here",
@@ -166,7 +166,7 @@ class StageServerTest {
 
   private static StagedChunk settling(int number) {
     return new StagedChunk(
-        SHARD, new StagedChunk.Place(PatchCalls.LAST_STREAM, number), 0, 1, new byte[1 + number]);
+        SHARD, new StagedChunk.Place(DerivedStreams.of(1), number), 0, 1, new byte[1 + number]);
   }
 
   private static CompletableFuture<StageCalls.Stored> send(Network network, StagedChunk chunk) {
