@@ -206,9 +206,25 @@ public final class CopyReader {
     if (isDefault(fields, field)) {
       out.append(requireNonNull(defaults.get(names.get(column))), 0);
     } else if (from >= 0) {
+      if (options.strict()) {
+        requireUnpadded(fields.segment.bytes, from, fields.ends[field], types.get(column));
+      }
       formats[column].parse(fields.segment.bytes, from, fields.ends[field], out);
     } else {
       formats[column].parse(fields.decoded.array(), ~from, fields.ends[field], out);
+    }
+  }
+
+  /** Blanks around such a value suggest that those around the file's text are padding too. */
+  private static void requireUnpadded(byte[] bytes, int from, int to, DataType type) {
+    boolean keepsBlanks =
+        switch (type.kind()) {
+          case TEXT, VARCHAR, CHAR, JSON, JSONB -> true;
+          default -> false;
+        };
+    if (!keepsBlanks && from < to && (Ascii.isSpace(bytes[from]) || Ascii.isSpace(bytes[to - 1]))) {
+      throw SqlState.INVALID_TEXT.error(
+          Ascii.quoted(bytes, from, to) + " has blanks around it, which STRICT refuses");
     }
   }
 

@@ -37,6 +37,7 @@ final class LoadCommand {
              isochron load TABLE --watch FOLDER [OPTION]...
       %s
         FILE...            For one key in two files, the later wins. - is standard input.
+                           A folder stands for its files, and one named name=value for a column.
         --dir DIR          The cluster's folder. Without it, the PG variables count.
         --config FILE      Its cluster.yaml, in place of --dir.
         --watch FOLDER     Stays running. Each file, or folder of files, that is renamed into FOLDER
@@ -59,6 +60,7 @@ final class LoadCommand {
         --columns A,-,C    The file's columns, whatever its header says. - leaves one out.
         --skip N           Passes over the first N lines.
         --delimiter C      One character, or tab. The default is , ; tab or |, as fits.
+        --quotes HOW       doubled for "" in a quoted cell, backslash for \\", or none.
         --encoding NAME    Such as windows-1252 or utf-16. The default is utf-8.
         --decimal MARK     point for 1,234.5, or comma for 1.234,5.
         --date-order O     dmy, mdy or ymd.
@@ -66,6 +68,7 @@ final class LoadCommand {
         --null WORD        Stands for NULL, as an empty cell does.
         --empty AS         null or text: what "" is in a column of text.
         --trim, --no-trim  Whether blanks around unquoted text are dropped.
+        --ignore-folders A,B  Folders named A=value or B=value stand for no column.
         --as-written       Loads what looks like a total, a second header or a rounded number,
                            and reads a doubtful local time as PostgreSQL does.
 
@@ -97,6 +100,8 @@ final class LoadCommand {
   private ZoneId zone = ZoneOffset.UTC;
   private Duration patience = Duration.ZERO;
   private boolean asWritten;
+  private Dialect.@Nullable Quotes quotes;
+  private List<String> ignoredFolders = List.of();
   private boolean help;
 
   LoadCommand(List<String> given) {
@@ -162,6 +167,12 @@ final class LoadCommand {
                   value(parts, "(?i)dmy|mdy|ymd", "dmy, mdy or ymd").toUpperCase(Locale.ROOT));
       case "--time-zone" ->
           zone = zone(value(parts, "UTC|\\w+/[-+\\w/]+", "a name such as Europe/Oslo"));
+      case "--quotes" ->
+          quotes =
+              Dialect.Quotes.valueOf(
+                  value(parts, "doubled|backslash|none", "doubled, backslash or none")
+                      .toUpperCase(Locale.ROOT));
+      case "--ignore-folders" -> ignoredFolders = List.of(value(parts).split(",", -1));
       case "--null" -> nullText = value(parts);
       case "--empty" -> emptyIsNull = value(parts, "null|text", "null or text").equals("null");
       default -> throw misuse(String.join("=", parts) + " is not an option");
@@ -235,7 +246,9 @@ final class LoadCommand {
             decimal,
             dateOrder,
             zone,
-            asWritten),
+            asWritten,
+            quotes,
+            ignoredFolders),
         label,
         patience,
         streams,

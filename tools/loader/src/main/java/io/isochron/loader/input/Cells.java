@@ -10,6 +10,9 @@ import java.util.List;
  * @param quoted which of the values were in quotes
  */
 record Cells(long line, List<String> values, BitSet quoted) {
+  /** Ctrl-Z, which ends a file from DOS. */
+  static final char DOS_END = 0x1A;
+
   int size() {
     return values.size();
   }
@@ -29,7 +32,14 @@ record Cells(long line, List<String> values, BitSet quoted) {
 
   /** Whether a cell has blanks around it that no quotes protect. */
   boolean isPadded(int index) {
-    return !quoted.get(index) && strip(get(index)).length() < get(index).length();
+    String cell = get(index);
+    return !quoted.get(index)
+        && !cell.isEmpty()
+        && (isPadding(cell.charAt(0)) || isPadding(cell.charAt(cell.length() - 1)));
+  }
+
+  private static boolean isPadding(char c) {
+    return c != DOS_END && c != '\uFEFF' && isBlank(c);
   }
 
   /** Drops blanks at both ends: also those that do not break, and marks that have no width. */
@@ -47,7 +57,7 @@ record Cells(long line, List<String> values, BitSet quoted) {
 
   private static boolean isBlank(char c) {
     return c < 0x80
-        ? c == ' ' || c == '\t' || c == 0x1A // The last ends a file from DOS.
+        ? c == ' ' || c == '\t' || c == DOS_END
         : Character.isSpaceChar(c) || c == '\uFEFF' || c == '\u200B';
   }
 }

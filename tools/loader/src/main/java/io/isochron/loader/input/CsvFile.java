@@ -7,6 +7,7 @@ import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.loader.input.Dialect.DecimalMark;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** A CSV file whose layout is known. */
@@ -14,8 +15,10 @@ final class CsvFile {
   final Source source;
   final Dialect dialect;
   final CsvLayout layout;
+  private final FolderColumns folders;
 
-  CsvFile(Source source, Dialect dialect, CsvLayout layout) {
+  CsvFile(Source source, Dialect dialect, CsvLayout layout, FolderColumns folders) {
+    this.folders = folders;
     this.source = source;
     this.dialect = dialect;
     this.layout = layout;
@@ -23,14 +26,15 @@ final class CsvFile {
 
   /** The file as one piece, which is read cell by cell. */
   Piece tidied(Notation notation) {
-    return new RowPiece(
-        source,
-        Piece.Form.text(TableColumns.names(layout.fields())),
-        progress -> new CsvRows(this, notation, progress));
+    return folders.piece(progress -> new CsvRows(this, notation, progress));
   }
 
-  /** Up to {@code wanted} pieces, which are sent as they are. */
-  List<Piece> unread(int wanted) {
+  /**
+   * Up to {@code wanted} pieces, which are sent as they are.
+   *
+   * @param shown as for {@link CellWatch}
+   */
+  List<Piece> unread(int wanted, Set<String> shown) {
     Map<String, String> options = new TreeMap<>();
     options.put("format", "csv");
     options.put("delimiter", String.valueOf(layout.delimiter()));
@@ -45,17 +49,26 @@ final class CsvFile {
       options.put("force_not_null", first.name());
     }
     Piece.Form form = new Piece.Form(TableColumns.names(layout.fields()), options);
-    return PlainPiece.cut(source, layout, !layout.hasNullRows(), form, wanted);
+    return PlainPiece.cut(this, shown, form, wanted);
   }
 
   /** Whether a strict COPY reads each row as {@link CsvRows} would, or else refuses it. */
   boolean mayBePlain() {
     return dialect.encoding().equals(UTF_8)
         && dialect.nullText() == null
+        && (dialect.quotes() == null || dialect.quotes() == Dialect.Quotes.DOUBLED)
+        && folders.isEmpty()
         && !layout.trim()
         && !layout.fields().contains(null)
         && pointIsUsual()
         && (dialect.asWritten() || LineStarts.canWatch(layout));
+  }
+
+  /** Many programs that write tabs or bars quote nothing, so a quote may be an inch or a ditto. */
+  boolean quotesMayBeText() {
+    return dialect.quotes() == null
+        && (layout.delimiter() == '\t' || layout.delimiter() == '|')
+        && layout.fields().size() > 1;
   }
 
   /** Where cells end in semicolons, that is often because numbers have commas. */

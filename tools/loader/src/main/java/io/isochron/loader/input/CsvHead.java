@@ -204,12 +204,11 @@ final class CsvHead {
       padded |=
           namesInFile && field != null && first.isPadded(i) && !field.name().equals(first.get(i));
       for (Cells row : rows) {
-        padded |= typed && !keepsBlanks && i < row.size() && row.isPadded(i);
+        padded |= typed && !keepsBlanks && i < row.size() && row.isPadded(i) && row.filled() > 0;
         quotesAll &= row.quoted().get(i) || row.filled() == 0 && !hasNullRows;
       }
     }
     requireExactNumbers(fields, rows);
-    requireNoThousands(fields, rows, reading.delimiter);
     if (padded && dialect.trim() == null) {
       notes.accept(
           source.name()
@@ -316,37 +315,6 @@ final class CsvHead {
             field.name(),
             "these numbers end in zeros after 15 digits, as if a spreadsheet had rounded them; export them as text, or "
                 + Lookalikes.WAY_OUT);
-      }
-    }
-  }
-
-  /**
-   * Except beside semicolons, 1.250 has a fraction. But a program that writes it with that zero
-   * would not write 950 with none, and a column of fewer decimals gives no reason for it.
-   */
-  private void requireNoThousands(List<@Nullable Field> fields, List<Cells> rows, char delimiter) {
-    boolean isGuessed = dialect.decimal() == null && !dialect.asWritten() && delimiter != ';';
-    for (int i = 0; i < fields.size() && isGuessed; i++) {
-      Field field = fields.get(i);
-      if (field == null
-          || field.type().kind() != DataType.Kind.DECIMAL
-          || field.type().precision() == 0
-          || field.type().scale() >= 3) {
-        continue;
-      }
-      int column = i;
-      List<String> cells =
-          rows.stream().map(it -> column < it.size() ? Cells.strip(it.get(column)) : "").toList();
-      String doubtful =
-          cells.stream()
-              .filter(it -> it.matches("-?[1-9]\\d{0,2}\\.\\d\\d0"))
-              .findFirst()
-              .orElse(null);
-      if (doubtful != null
-          && cells.stream().anyMatch(it -> it.matches("-?[1-9]\\d{0,2}"))
-          && cells.stream()
-              .noneMatch(it -> Numbers.markShown(it) != null || Numbers.isUngrouped(it))) {
-        throw error(rows.get(cells.indexOf(doubtful)), field.name(), Numbers.doubtOf(doubtful));
       }
     }
   }

@@ -8,6 +8,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.loader.input.Dialect.Quotes;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class CsvRecords {
   /** Stands for bytes that the encoding does not have. Decoded text has no surrogate on its own. */
   private static final char UNDECODED = '\uDC80';
+
+  /** For the same reason, no cell begins with this. */
+  private static final char NO_QUOTE = '\uDC82';
 
   private static final int MOST_RECORD_CHARACTERS = 32 << 20;
   private static final int MOST_CELLS = 16_384;
@@ -68,19 +72,22 @@ final class CsvRecords {
         CsvReader.builder()
             .skipEmptyLines(!emptyLineIsRow)
             .fieldSeparator(delimiter)
+            .quoteCharacter(dialect.quotes() == Quotes.NONE ? NO_QUOTE : '"')
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
             .trimWhitespacesAroundQuotes(true)
             .allowUnclosedQuote(false)
             .maxBufferSize(MOST_RECORD_CHARACTERS)
-            .build(collector, text)
+            .build(
+                collector,
+                dialect.quotes() == Quotes.BACKSLASH ? new BackslashQuotes(text, delimiter) : text)
             .iterator();
   }
 
   /** The next record, or null after the last. */
   @Nullable Cells next() {
     try {
-      return records.hasNext() ? records.next() : null;
+      return records.hasNext() ? beforeDosEnd(records.next()) : null;
     } catch (UncheckedIOException e) {
       throw source.unreadable(requireNonNull(e.getCause()));
     } catch (CsvParseException e) {
@@ -88,18 +95,50 @@ final class CsvRecords {
         case IsochronException known -> known;
         case null, default ->
             collector.error(
-                "the quotes do not pair up; close the cell with a quote, and double any quote inside it");
+                "the quotes do not pair up; close the cell with a quote, and double any quote inside it, or use --quotes backslash if those are written \\\", or --quotes none if no cell is quoted");
       };
     }
   }
 
-  /** Refuses a cell with bytes that are not of the encoding. */
+  /** Drops the Ctrl-Z with which the file ends, and the record if it has nothing else. */
+  private @Nullable Cells beforeDosEnd(Cells record) {
+    int last = record.size() - 1;
+    String cell = record.get(last);
+    int end = cell.length();
+    while (end > 0 && cell.charAt(end - 1) == Cells.DOS_END) {
+      end--;
+    }
+    if (end == cell.length()
+        || record.quoted().get(last)
+        || dialect.asWritten()
+        || records.hasNext()) {
+      return record;
+    }
+    record.values().set(last, cell.substring(0, end));
+    return last == 0 && end == 0 ? null : record;
+  }
+
+  private static boolean hasAlone(String value, char surrogate) {
+    for (int at = value.indexOf(surrogate); at >= 0; at = value.indexOf(surrogate, at + 1)) {
+      if (at == 0 || !Character.isHighSurrogate(value.charAt(at - 1))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Refuses a cell with bytes that are not of the encoding, or with an unknown escape. */
   void requireDecoded(Cells cells, int index, String column) {
     String value = cells.get(index);
-    for (int at = value.indexOf(UNDECODED); at >= 0; at = value.indexOf(UNDECODED, at + 1)) {
-      if (at == 0 || !Character.isHighSurrogate(value.charAt(at - 1))) {
-        throw undecoded(cells.line(), column);
-      }
+    if (hasAlone(value, UNDECODED)) {
+      throw undecoded(cells.line(), column);
+    }
+    if (dialect.quotes() == Quotes.BACKSLASH && hasAlone(value, BackslashQuotes.UNKNOWN_ESCAPE)) {
+      throw SqlState.BAD_COPY_FORMAT.error(
+          source.at(
+              "line " + cells.line(),
+              column,
+              "in quotes, a backslash may only stand before a quote, a backslash or a line break; double it if it is text"));
     }
     if (value.indexOf(0) >= 0) {
       throw SqlState.INVALID_UTF8.error(

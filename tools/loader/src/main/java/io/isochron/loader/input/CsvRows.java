@@ -31,6 +31,10 @@ final class CsvRows implements Rows {
   private final boolean anyTyped;
   private long line;
 
+  // The last lines with blanks around text, and around another value; 0 for none.
+  private long paddedText;
+  private long paddedValue;
+
   CsvRows(CsvFile file, Notation notation, LongConsumer progress) {
     this.notation = notation;
     lookalikes = new Lookalikes(file);
@@ -61,6 +65,12 @@ final class CsvRows implements Rows {
       return null;
     }
     line = row.line();
+    if (file.quotesMayBeText()) {
+      requireNoSwallowedRows(row);
+    }
+    if (dialect.trim() == null && !layout.trim()) {
+      requireNoLatePadding(row);
+    }
     int count = 0;
     for (int i = 0; i < Math.max(row.size(), layout.fields().size()); i++) {
       Field field = i < layout.fields().size() ? layout.fields().get(i) : null;
@@ -78,6 +88,44 @@ final class CsvRows implements Rows {
       lookalikes.check(row, values);
     }
     return values;
+  }
+
+  private void requireNoSwallowedRows(Cells row) {
+    for (int i = row.quoted().nextSetBit(0); i >= 0; i = row.quoted().nextSetBit(i + 1)) {
+      String cell = row.get(i);
+      if ((cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)
+          && cell.chars().filter(it -> it == layout.delimiter()).count()
+              >= layout.fields().size() - 1) {
+        throw SqlState.BAD_COPY_FORMAT.error(
+            file.source.at(
+                place(),
+                String.valueOf(i + 1),
+                "the lines up to the next quote may be one cell or further rows; use --quotes doubled for one cell, or --quotes none if quotes are text"));
+      }
+    }
+  }
+
+  /** The first rows showed no padding, but any other row may. */
+  private void requireNoLatePadding(Cells row) {
+    for (int i = 0; i < Math.min(row.size(), layout.fields().size()); i++) {
+      Field field = layout.fields().get(i);
+      if (field == null || !row.isPadded(i) || TableColumns.isJson(field)) {
+        continue;
+      }
+      if (TableColumns.isText(field)) {
+        paddedText = line;
+      } else {
+        paddedValue = line;
+      }
+    }
+    if (paddedText > 0 && paddedValue > 0) {
+      throw SqlState.BAD_COPY_FORMAT.error(
+          file.source.at(
+              "line " + paddedText,
+              "",
+              "the blanks around its text may be padding, as those around a value on line %d are; use --trim or --no-trim"
+                  .formatted(paddedValue)));
+    }
   }
 
   private boolean isLeftOut(int index) {

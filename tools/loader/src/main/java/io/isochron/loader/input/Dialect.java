@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param zone of a TIMESTAMPTZ that names none
  * @param asWritten whether to load what looks like a total, a second header or a rounded number,
  *     and to read a doubtful local time as PostgreSQL does
+ * @param ignoredFolders the names in folders such as {@code year=2027} that stand for no column
  */
 public record Dialect(
     boolean header,
@@ -34,7 +35,47 @@ public record Dialect(
     @Nullable DecimalMark decimal,
     @Nullable DateOrder dateOrder,
     ZoneId zone,
-    boolean asWritten) {
+    boolean asWritten,
+    @Nullable Quotes quotes,
+    List<String> ignoredFolders) {
+
+  /** With nothing said about quotes or folders. */
+  public Dialect(
+      boolean header,
+      List<String> columns,
+      int skip,
+      Charset encoding,
+      @Nullable Character delimiter,
+      @Nullable Boolean trim,
+      @Nullable String nullText,
+      @Nullable Boolean emptyIsNull,
+      @Nullable DecimalMark decimal,
+      @Nullable DateOrder dateOrder,
+      ZoneId zone,
+      boolean asWritten) {
+    this(
+        header,
+        columns,
+        skip,
+        encoding,
+        delimiter,
+        trim,
+        nullText,
+        emptyIsNull,
+        decimal,
+        dateOrder,
+        zone,
+        asWritten,
+        null,
+        List.of());
+  }
+
+  /** How a quote is written inside a quoted cell, or that no cell is quoted. */
+  public enum Quotes {
+    DOUBLED,
+    BACKSLASH,
+    NONE
+  }
 
   /** What stands between the whole part of a number and its fraction. */
   public enum DecimalMark {
@@ -77,6 +118,8 @@ public record Dialect(
                 dateOrder,
                 zone)
             .toString()
-        + (asWritten ? " as written" : "");
+        + (asWritten ? " as written" : "")
+        + (quotes == null ? "" : " quotes " + quotes)
+        + (ignoredFolders.isEmpty() ? "" : " ignoring " + ignoredFolders);
   }
 }

@@ -2,9 +2,12 @@ package io.isochron.loader.input;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.core.error.IsochronException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,17 @@ public final class Inputs {
 
   public List<Source> sources() {
     return sources;
+  }
+
+  /** The folders that the files lie in, if any of those is a partition; else empty. */
+  public String partitions() {
+    List<List<String>> folders = new ArrayList<>();
+    boolean any = false;
+    for (Source source : sources) {
+      folders.add(source.partition().folders());
+      any |= !folders.getLast().isEmpty();
+    }
+    return any ? folders.toString() : "";
   }
 
   /** As the files are stored. */
@@ -77,69 +91,96 @@ public final class Inputs {
    */
   public List<List<Piece>> pieces(
       TableColumns table, Dialect dialect, boolean tidy, Consumer<String> notes) {
-    List<CompletableFuture<Head>> heads =
-        SideBySide.start(sources.size(), i -> head(sources.get(i), table, dialect, tidy));
-
-    CsvFile[] files = new CsvFile[sources.size()];
-    List<CsvFile> csv = new ArrayList<>();
+    Set<String> shown = ConcurrentHashMap.newKeySet();
+    List<Head> heads = new ArrayList<>();
     boolean plain = !tidy;
-    for (int i = 0; i < files.length; i++) {
-      Source source = sources.get(i);
-      Head head = SideBySide.join(heads.get(i));
+    boolean isAllCsv = true;
+    for (CompletableFuture<Head> reading :
+        SideBySide.start(sources.size(), i -> head(sources.get(i), table, dialect, tidy, shown))) {
+      Head head = SideBySide.join(reading);
       head.notes.forEach(notes);
-      CsvLayout layout = head.layout;
-      if (layout != null) {
-        files[i] = new CsvFile(source, dialect, layout);
-        csv.add(files[i]);
-        plain &= files[i].mayBePlain();
-      }
+      heads.add(head);
+      plain &= head.csv == null || head.csv.mayBePlain();
+      isAllCsv &= head.csv != null;
     }
     // A file that is sent unread is taken to have decimal points, which another may contradict.
-    Notation notation = plain && csv.size() == files.length ? null : notation(csv, dialect, notes);
+    Notation notation = plain && isAllCsv ? null : notation(heads, dialect, notes);
     List<List<Piece>> pieces = new ArrayList<>();
-    for (int i = 0; i < files.length; i++) {
-      Source source = sources.get(i);
-      if (source.kind() == Source.Kind.PARQUET) {
-        pieces.add(
-            ParquetRows.pieces(
-                source, table, dialect, requireNonNull(notation), tidy, share(source)));
-      } else if (files[i] == null) {
-        pieces.add(List.of());
+    for (Head head : heads) {
+      if (head.parquet != null) {
+        pieces.add(head.parquet.pieces(requireNonNull(notation), tidy, share(head.parquet.source)));
+      } else if (head.csv == null || plain) {
+        pieces.add(head.unread);
       } else {
-        pieces.add(
-            plain
-                ? SideBySide.join(heads.get(i)).unread
-                : List.of(files[i].tidied(requireNonNull(notation))));
+        pieces.add(List.of(head.csv.tidied(requireNonNull(notation))));
       }
     }
     return pieces;
   }
 
   /**
-   * What a file's first lines show.
+   * What a file's first lines, or its footer, show. A file with nothing in it is of neither kind.
    *
-   * @param layout null unless it is a CSV file with something in it
    * @param unread its pieces, if it may be sent as it is
    */
-  private record Head(@Nullable CsvLayout layout, List<Piece> unread, List<String> notes) {}
-
-  private Head head(Source source, TableColumns table, Dialect dialect, boolean tidy) {
-    List<String> notes = new ArrayList<>();
-    CsvLayout layout =
-        source.kind() == Source.Kind.PARQUET
-            ? null
-            : new CsvHead(source, table, dialect, notes::add).layout();
-    CsvFile file = layout == null || tidy ? null : new CsvFile(source, dialect, layout);
-    return new Head(
-        layout, file != null && file.mayBePlain() ? file.unread(share(source)) : List.of(), notes);
+  private record Head(
+      @Nullable CsvFile csv,
+      @Nullable ParquetFile parquet,
+      List<Piece> unread,
+      List<String> notes) {
+    void survey(Notation.Cell sink) {
+      if (csv != null) {
+        csv.survey(sink);
+      } else if (parquet != null) {
+        parquet.survey(sink);
+      }
+    }
   }
 
-  private Notation notation(List<CsvFile> files, Dialect dialect, Consumer<String> notes) {
+  private Head head(
+      Source source, TableColumns table, Dialect dialect, boolean tidy, Set<String> shown) {
+    List<String> notes = new ArrayList<>();
+    if (source.kind() == Source.Kind.PARQUET) {
+      return new Head(null, new ParquetFile(source, table, dialect, notes::add), List.of(), notes);
+    }
+    source.requireText();
+    CsvLayout layout = layout(source, table, dialect, notes);
+    if (layout == null) {
+      return new Head(null, null, List.of(), notes);
+    }
+    List<String> stored = TableColumns.names(layout.fields());
+    CsvFile file =
+        new CsvFile(
+            source, dialect, layout, new FolderColumns(source, table, stored, dialect, notes::add));
+    return new Head(
+        file,
+        null,
+        !tidy && file.mayBePlain() ? file.unread(share(source), shown) : List.of(),
+        notes);
+  }
+
+  /** A file that names no columns has all the table's, or else those that its folders lack. */
+  private static @Nullable CsvLayout layout(
+      Source source, TableColumns table, Dialect dialect, List<String> notes) {
+    try {
+      return new CsvHead(source, table, dialect, notes::add).layout();
+    } catch (IsochronException e) {
+      TableColumns others = FolderColumns.others(source, table, dialect);
+      if (dialect.header()
+          || !dialect.columns().isEmpty()
+          || others.fields().equals(table.fields())) {
+        throw e;
+      }
+      return new CsvHead(source, others, dialect, notes::add).layout();
+    }
+  }
+
+  private Notation notation(List<Head> heads, Dialect dialect, Consumer<String> notes) {
     return new Notation(
         dialect,
         whole,
-        files.stream().allMatch(CsvFile::pointIsUsual),
-        sink -> files.forEach(file -> file.survey(sink)),
+        heads.stream().allMatch(head -> head.csv == null || head.csv.pointIsUsual()),
+        sink -> heads.forEach(head -> head.survey(sink)),
         notes);
   }
 }

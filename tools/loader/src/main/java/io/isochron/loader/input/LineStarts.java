@@ -61,7 +61,7 @@ final class LineStarts {
       }
       byte next = bytes.get(at);
       recent = recent << 8 | next & 0xFF;
-      if ((recent & 0xFFFFFF) == BYTE_ORDER_MARK) {
+      if ((recent & 0xFFFFFF) == BYTE_ORDER_MARK || next == Cells.DOS_END) {
         return true;
       }
       if (next == '\n' || next == '\r') {

@@ -63,6 +63,9 @@ final class Lookalikes {
       if (row.get(0).startsWith("\uFEFF")) {
         throw refusal(row, "this begins with a byte-order mark, as where files were joined");
       }
+      if (row.get(0).indexOf(Cells.DOS_END) == 0) {
+        throw refusal(row, "this begins with a Ctrl-Z, as where files from DOS were joined");
+      }
       if (row.get(0).startsWith(markOfUtf8)) {
         throw refusal(
             row,

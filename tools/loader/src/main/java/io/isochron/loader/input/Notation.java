@@ -147,6 +147,11 @@ final class Notation {
     return settled ? shown : null;
   }
 
+  /** Whether 1.250 has a fraction in any column, as in an export. */
+  boolean trustsPoints() {
+    return dialect.asWritten();
+  }
+
   /** The order for a date such as 03/04/2027, or null if nothing settles it. */
   @Nullable DateOrder orderFor(Field column, String value) {
     Tally tally = tally(new Group(column.name(), Dates.spelling(value).form()));

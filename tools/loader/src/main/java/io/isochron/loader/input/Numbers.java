@@ -219,7 +219,7 @@ final class Numbers {
     if (point == null || comma == null || point.equals(comma)) {
       return point == null ? comma : point;
     }
-    DecimalMark mark = notation.markFor(column, value, currencyAllowsPoint(around, column));
+    DecimalMark mark = notation.markFor(column, value, pointIsLikely(around, column));
     if (mark == null) {
       throw ambiguous(value);
     }
@@ -230,23 +230,49 @@ final class Numbers {
    * Most currencies are written with a point between thousands somewhere. A leading pound is not. A
    * leading dollar may be a peso, so it needs a column that has room for three decimals.
    */
-  private static boolean currencyAllowsPoint(Matcher around, Field column) {
+  private boolean pointIsLikely(Matcher around, Field column) {
     return around.group(7) == null
         && switch (around.group(3)) {
-          case null -> true;
+          case null -> notation.trustsPoints() || !mayHoldThousands(column);
           case "\u00A3" -> true;
-          case "$" -> column.type().kind() == DataType.Kind.DOUBLE || column.type().scale() >= 3;
+          case "$" -> column.type().scale() >= 3;
           default -> false;
         };
   }
 
-  private static IsochronException ambiguous(String value) {
-    return SqlState.INVALID_TEXT.error(doubtOf(value));
+  /**
+   * Whether 1.250 may well be 1250 in this column. It is not in one that keeps three decimals, or
+   * that has no room for a thousand. COPY itself refuses it for an integer.
+   */
+  static boolean mayHoldThousands(Field column) {
+    DataType type = column.type();
+    return switch (type.kind()) {
+      case DOUBLE, INTERVAL -> true;
+      case DECIMAL ->
+          type.precision() == 0 || type.scale() < 3 && type.precision() - type.scale() > 3;
+      case ARRAY -> type.element().kind() == DataType.Kind.INTERVAL;
+      default -> false;
+    };
   }
 
-  static String doubtOf(String value) {
-    return "\"%s\" may have a fraction or be in thousands; name the decimal mark with --decimal point or --decimal comma"
-        .formatted(value);
+  /** Returns a number as it is, unless its point may stand between thousands. */
+  String requireFraction(String value, Field column) {
+    int point = value.indexOf('.');
+    if (mayHoldThousands(column)
+        && point >= 0
+        && value.length() - point == 4
+        && markShown(value) == null
+        && looksLikeOne(value)
+        && notation.markFor(column, value, notation.trustsPoints()) != DecimalMark.POINT) {
+      throw ambiguous(value);
+    }
+    return value;
+  }
+
+  private static IsochronException ambiguous(String value) {
+    return SqlState.INVALID_TEXT.error(
+        "\"%s\" may have a fraction or be in thousands; name the decimal mark with --decimal point or --decimal comma"
+            .formatted(value));
   }
 
   private void requireOneCurrency(@Nullable String sign, String value, Field column) {

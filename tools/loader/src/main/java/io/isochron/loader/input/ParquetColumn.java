@@ -83,9 +83,7 @@ final class ParquetColumn {
 
   /** The text of a value that is not NULL in the file; null if it stands for NULL all the same. */
   @Nullable String text(RowReader row, int index) {
-    boolean isBytes =
-        schema.type() == PhysicalType.BYTE_ARRAY
-            && !(schema.logicalType() instanceof LogicalType.DecimalType);
+    boolean isBytes = schema.type() == PhysicalType.BYTE_ARRAY && !isDecimal(schema);
     Object value = isBytes ? row.getBinary(index) : row.getValue(index);
     if (value instanceof Temporal && !(value instanceof LocalTime)) {
       require(isMoment());
@@ -122,6 +120,10 @@ final class ParquetColumn {
           throw SqlState.NOT_SUPPORTED.error(
               "no column can hold Parquet's " + schema.logicalType());
     };
+  }
+
+  static boolean isDecimal(ColumnSchema schema) {
+    return schema.logicalType() instanceof LogicalType.DecimalType;
   }
 
   /** Text takes a value of any type, as it does in a cast. */
@@ -198,9 +200,9 @@ final class ParquetColumn {
     if (TableColumns.isWhole(field) && value.endsWith("0") && value.matches("-?\\d+\\.0+")) {
       return numbers.tidyWhole(value, field);
     }
-    // No pass over the file looks for its decimal mark, so only a stated one is made use of.
+    // Only a stated mark respells a number.
     return dialect.decimal() == null
-        ? value
+        ? numbers.requireFraction(value, field)
         : switch (kind) {
           case SMALLINT, INTEGER, BIGINT -> numbers.tidyWhole(value, field);
           case DECIMAL, DOUBLE -> numbers.tidy(value, field);
@@ -210,7 +212,8 @@ final class ParquetColumn {
 
   private String ofWritten(String moment, Field column) {
     if (column.type().kind() == DataType.Kind.INTERVAL) {
-      return dialect.decimal() == null ? moment : Intervals.map(column, moment, numbers::tidy);
+      return Intervals.map(
+          column, moment, dialect.decimal() == null ? numbers::requireFraction : numbers::tidy);
     }
     notation.witness(column, moment, place);
     return TableColumns.isMoment(column)

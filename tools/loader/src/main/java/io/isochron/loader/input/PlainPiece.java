@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * to guess at.
  *
  * @param watched the layout, if each line is to be watched for {@link Lookalikes}
+ * @param cells null for data that is not a user's
  * @param from the first byte to send
  * @param to the byte after the last
  * @param firstChunk where the chunks begin that count toward this piece's digest
@@ -29,6 +31,7 @@ record PlainPiece(
     Source source,
     Form form,
     @Nullable CsvLayout watched,
+    @Nullable Watching cells,
     long from,
     long to,
     long firstChunk,
@@ -37,13 +40,19 @@ record PlainPiece(
   private static final int WINDOW_BYTES = 32 << 10;
   private static final int ROWS_CHECKED = 3;
 
+  /** What a {@link CellWatch} is made of, for each try. */
+  record Watching(CsvFile file, Set<String> shown) {}
+
   /**
    * Cuts a file's rows into as many pieces as it can, up to {@code wanted}.
    *
    * <p>Only a pass from the start could tell for sure that a line break is not inside quotes. But
    * after a wrong cut the piece before it ends inside quotes, which the gateway refuses.
    */
-  static List<Piece> cut(Source source, CsvLayout layout, boolean wary, Form form, int wanted) {
+  static List<Piece> cut(CsvFile csv, Set<String> shown, Form form, int wanted) {
+    Source source = csv.source;
+    CsvLayout layout = csv.layout;
+    Watching cells = new Watching(csv, shown);
     try (FileChannel file = FileChannel.open(source.path());
         InputStream content = source.decompress(file)) {
       long from = CsvHead.offsetOfLine(content, layout.firstLine());
@@ -53,7 +62,7 @@ record PlainPiece(
               : layout.emptyLineIsRow() ? source.size() : endOfRows(file, source.size());
       // A first column that is not text refuses a label, so a total could only be the last line.
       CsvLayout watched =
-          wary
+          !layout.hasNullRows()
                   && (source.isCompressed()
                       || TableColumns.isText(requireNonNull(layout.fields().getFirst()))
                       || lastLineIsSuspect(file, from, to, layout))
@@ -65,12 +74,12 @@ record PlainPiece(
         long next = source.size() / wanted * i / Chunks.BYTES * Chunks.BYTES;
         long cut = next <= from ? -1 : rowStart(file, next, layout);
         if (cut > 0 && cut < to) {
-          pieces.add(new PlainPiece(source, form, watched, from, cut, chunk, next));
+          pieces.add(new PlainPiece(source, form, watched, cells, from, cut, chunk, next));
           from = cut;
           chunk = next;
         }
       }
-      pieces.add(new PlainPiece(source, form, watched, from, to, chunk, Long.MAX_VALUE));
+      pieces.add(new PlainPiece(source, form, watched, cells, from, to, chunk, Long.MAX_VALUE));
       return pieces;
     } catch (IOException e) {
       throw source.unreadable(e);
@@ -135,6 +144,7 @@ record PlainPiece(
     try (Chunks chunks = new Chunks(source, firstChunk, progress)) {
       long digest = 0;
       LineStarts lines = watched == null ? null : new LineStarts(watched);
+      CellWatch watch = cells == null ? null : new CellWatch(cells.file, cells.shown);
       for (long at = firstChunk; at < to || at < endChunk; at = chunks.position()) {
         ByteBuffer chunk = chunks.next();
         int length = chunk.limit();
@@ -148,9 +158,12 @@ record PlainPiece(
         if (lines != null && lines.suspects(chunk)) {
           throw new NotPlain(source.name());
         }
+        if (watch != null) {
+          watch.take(chunk);
+        }
         sink.write(chunk);
       }
-      if (lines != null && lines.isSuspect()) {
+      if (lines != null && lines.isSuspect() || watch != null && watch.isSuspect()) {
         throw new NotPlain(source.name());
       }
       if (!source.isCompressed() && to < endChunk && chunks.position() != source.size()) {

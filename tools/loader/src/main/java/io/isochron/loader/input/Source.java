@@ -18,7 +18,7 @@ import java.util.Arrays;
  * @param name what the user calls it
  * @param size in bytes, as it is stored
  */
-public record Source(String name, Path path, Kind kind, long size) {
+public record Source(String name, Path path, Kind kind, long size, Partition partition) {
   private static final byte[] GZIP = {0x1f, (byte) 0x8b};
   private static final byte[] ZSTD = {0x28, (byte) 0xb5, 0x2f, (byte) 0xfd};
 
@@ -27,8 +27,12 @@ public record Source(String name, Path path, Kind kind, long size) {
    */
   private static final byte[] ZSTD_SKIPPABLE = {0x50, 0x2a, 0x4d, 0x18};
 
-  private static final byte[] ZIP = {'P', 'K', 3, 4};
   private static final byte[] PARQUET = {'P', 'A', 'R', '1'};
+
+  /** A file that lies in no partition. */
+  public Source(String name, Path path, Kind kind, long size) {
+    this(name, path, kind, size, Partition.NONE);
+  }
 
   /** The first bytes tell, whatever the name says. */
   public enum Kind {
@@ -46,27 +50,23 @@ public record Source(String name, Path path, Kind kind, long size) {
   public static Source of(Path given, Scratch scratch) {
     try {
       if (given.toString().equals("-")) {
-        return of("standard input", scratch.keep(System.in));
+        return of("standard input", scratch.keep(System.in), Partition.NONE);
       }
       if (Files.isRegularFile(given)) {
-        return of(given.toString(), given);
+        return of(given.toString(), given, Partition.of(given));
       }
       try (InputStream pipe = Files.newInputStream(given)) {
-        return of(given.toString(), scratch.keep(pipe));
+        return of(given.toString(), scratch.keep(pipe), Partition.of(given));
       }
     } catch (IOException e) {
       throw TextFiles.failure("read", given, e);
     }
   }
 
-  private static Source of(String name, Path path) throws IOException {
+  private static Source of(String name, Path path, Partition partition) throws IOException {
     byte[] start;
     try (InputStream in = Files.newInputStream(path)) {
       start = in.readNBytes(PARQUET.length + 1);
-    }
-    if (begins(start, ZIP)) {
-      throw SqlState.NOT_SUPPORTED.error(
-          name + " is a zip archive or a workbook; unpack it, or save it as CSV");
     }
     // A Parquet file goes on with a Thrift field, which is a control character; a CSV would not.
     boolean parquet =
@@ -76,7 +76,7 @@ public record Source(String name, Path path, Kind kind, long size) {
     boolean zstd = begins(start, ZSTD) || begins(masked, ZSTD_SKIPPABLE);
     Kind kind =
         parquet ? Kind.PARQUET : begins(start, GZIP) ? Kind.GZIP : zstd ? Kind.ZSTD : Kind.PLAIN;
-    return new Source(name, path, kind, Files.size(path));
+    return new Source(name, path, kind, Files.size(path), partition);
   }
 
   private static boolean begins(byte[] bytes, byte[] magic) {
@@ -86,7 +86,7 @@ public record Source(String name, Path path, Kind kind, long size) {
   /** This file as one of several that have so many bytes in all. */
   Source among(long bytes) {
     return kind == Kind.GZIP && size > bytes / 2 && ParallelGzip.pays(size)
-        ? new Source(name, path, Kind.MAIN_GZIP, size)
+        ? new Source(name, path, Kind.MAIN_GZIP, size, partition)
         : this;
   }
 
@@ -110,6 +110,16 @@ public record Source(String name, Path path, Kind kind, long size) {
       case ZSTD -> Channels.newInputStream(new WholeZstd(file));
       case PLAIN, PARQUET -> Channels.newInputStream(file);
     };
+  }
+
+  /** Refuses a file whose content is known to be something else. */
+  void requireText() {
+    try (FileChannel file = FileChannel.open(path);
+        InputStream content = decompress(file)) {
+      OtherFormats.refuse(name, content.readNBytes(OtherFormats.START_BYTES));
+    } catch (IOException e) {
+      throw unreadable(e);
+    }
   }
 
   IsochronException unreadable(Exception cause) {

@@ -9,7 +9,7 @@ import java.util.function.LongConsumer;
 public record StoredPiece(Source source, Form form) implements Piece {
   @Override
   public long send(Sink sink, LongConsumer progress) throws SQLException {
-    return new PlainPiece(source, form, null, 0, Long.MAX_VALUE, 0, Long.MAX_VALUE)
+    return new PlainPiece(source, form, null, null, 0, Long.MAX_VALUE, 0, Long.MAX_VALUE)
         .send(sink, progress);
   }
 

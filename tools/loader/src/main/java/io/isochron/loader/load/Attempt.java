@@ -148,7 +148,7 @@ final class Attempt implements AutoCloseable {
     }
     progress.reached("staged");
     beforeCommit.run();
-    return commit(holder.connection(), Loader.fingerprint(load, target.origin(), digests));
+    return commit(holder.connection(), Loader.fingerprint(load, inputs, target.origin(), digests));
   }
 
   /** The settings of the connection that commits a replacement, each with its semicolon. */

@@ -14,10 +14,12 @@ import io.isochron.client.wire.ServerError;
 import io.isochron.client.wire.WireConnection;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.loader.input.Folder;
 import io.isochron.loader.input.Inputs;
 import io.isochron.loader.input.Piece;
 import io.isochron.loader.input.Scratch;
 import io.isochron.loader.input.Source;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -125,9 +127,10 @@ public final class Loader {
 
   /** The same, with a last check of each write. If that throws, the write is not saved. */
   public static long load(
-      ConnectionSettings settings, Load load, Consumer<String> notes, Runnable beforeCommit)
+      ConnectionSettings settings, Load given, Consumer<String> notes, Runnable beforeCommit)
       throws SQLException {
     try (Scratch scratch = new Scratch()) {
+      Load load = given.withFiles(files(given, notes));
       Connections gateways = new Connections(new Gateways(settings), new Login(settings));
       List<Source> sources = new ArrayList<>();
       for (Path file : load.files()) {
@@ -141,6 +144,14 @@ public final class Loader {
     } catch (IsochronException e) {
       throw asSql(e);
     }
+  }
+
+  private static List<Path> files(Load load, Consumer<String> notes) {
+    List<Path> files = new ArrayList<>();
+    for (Path path : load.files()) {
+      files.addAll(Files.isDirectory(path) ? Folder.files(path, notes) : List.of(path));
+    }
+    return files;
   }
 
   private static String labelOfPart(Load load, int part) {
@@ -316,8 +327,9 @@ public final class Loader {
     // Up to format 3, a fingerprint had the table's name as it was typed.
     boolean isSame =
         target != null
-            && (committed.equals(fingerprint(load, target.origin(), digests))
-                || committed.equals(fingerprint(load, Sql.plainName(load.tableName()), digests))
+            && (committed.equals(fingerprint(load, inputs, target.origin(), digests))
+                || committed.equals(
+                        fingerprint(load, inputs, Sql.plainName(load.tableName()), digests))
                     && createdDelta <= delta
                     && ("," + row.get(1) + ",").contains("," + target.storedName() + ",")
                     && hadItsName(target, delta));
@@ -347,14 +359,14 @@ public final class Loader {
   }
 
   /** Equal for loads of the same content, in the same order, read alike into the same table. */
-  static String fingerprint(Load load, String table, long[] fileDigests) {
+  static String fingerprint(Load load, Inputs inputs, String table, long[] fileDigests) {
     String input =
         String.join(
             "\n",
             table,
             load.dialect().signature(),
             String.valueOf(load.replace()),
-            Arrays.toString(fileDigests));
+            Arrays.toString(fileDigests).concat(inputs.partitions()));
     try {
       byte[] digest = MessageDigest.getInstance("SHA-256").digest(input.getBytes(UTF_8));
       return HexFormat.of().formatHex(digest, 0, 16);

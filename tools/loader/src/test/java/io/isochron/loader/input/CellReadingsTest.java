@@ -270,7 +270,7 @@ class CellReadingsTest {
       COMMA ! laps ! 1;{1.500 min,2 min}        ! 1^{25:00:00,00:02:00}
       POINT ! took ! 1;1.500 hours              ! 1^01:30:00
       POINT ! took ! 1;"1,500 hours"            ! 1^1500:00:00
-            ! took ! 1,1.500 hours              ! 1^01:30:00
+            ! took ! 1,1.500 hours~2,0.25 hours ! 1^01:30:00~2^00:15:00
             ! took ! 1;1.500 hours~2;0.25 hours ! 1^01:30:00~2^00:15:00
             ! laps ! 1;{1.500 min,0.5 min}      ! 1^{00:01:30,00:00:30}
       """)

@@ -181,7 +181,8 @@ class OneReadingTest {
         .hasMessageContainingAll("line 3", "least", "--decimal");
     assertThat(load(file, "", true)).isEqualTo("1 950.00~2 1.25");
     assertThat(load(file + "~3,0.5", "", false)).isEqualTo("1 950.00~2 1.25~3 0.50");
-    assertThat(load("id,least~1,950.000~2,1.250", "", false)).isEqualTo("1 950.00~2 1.25");
+    assertThatThrownBy(() -> load("id,least~1,950.000~2,1.250", "", false))
+        .hasMessageContaining("--decimal");
     assertThat(load("id,rate~1,950~2,1.250", "", false)).isEqualTo("1 950.000~2 1.250");
   }
 }

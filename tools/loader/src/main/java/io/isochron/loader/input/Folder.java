@@ -1,0 +1,132 @@
+package io.isochron.loader.input;
+
+import io.isochron.config.TextFiles;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** A folder whose files are a table's rows, as Spark, Hive, Arrow and DuckDB write one. */
+public final class Folder {
+  /** The endings under which programs write a file before they rename it. */
+  private static final Pattern UNFINISHED =
+      Pattern.compile("(?is).*(?:\\.(?:tmp|temp|part|partial|filepart|crdownload|_copying_)|~)");
+
+  /** What a job keeps its files in until it commits them. */
+  private static final Pattern STAGING = Pattern.compile("_temporary|\\.(?:spark|hive)-staging.*");
+
+  private static final Pattern BOOKKEEPING =
+      Pattern.compile("\\..*|_SUCCESS|_(?:common_)?metadata|_(?:started|committed)_.*|_temporary");
+
+  private final Path root;
+  private final Consumer<String> notes;
+  private final List<Path> files = new ArrayList<>();
+
+  private Folder(Path root, Consumer<String> notes) {
+    this.root = root;
+    this.notes = notes;
+  }
+
+  public static boolean isUnfinished(String name) {
+    return UNFINISHED.matcher(name).matches();
+  }
+
+  /**
+   * At least one file, in the order of their names, or an error unless they are all of its rows.
+   *
+   * @param notes is told of what is left out
+   */
+  public static List<Path> files(Path root, Consumer<String> notes) {
+    // A table's log may lie above one of its partitions.
+    for (Path above = root.toAbsolutePath().normalize();
+        Partition.isOne(above) || above.endsWith("data"); ) {
+      above = above.resolve("..").normalize();
+      requireNoTableLog(root, above);
+    }
+    Folder folder = new Folder(root, notes);
+    folder.add(root, false);
+    return folder.checked();
+  }
+
+  private void add(Path folder, boolean isDone) {
+    requireNoTableLog(root, folder);
+    boolean hasSucceeded = isDone || Files.exists(folder.resolve("_SUCCESS"));
+    for (Path entry : entries(folder)) {
+      String name = String.valueOf(entry.getFileName());
+      boolean isPartition = Partition.isOne(entry) && Files.isDirectory(entry);
+      if (STAGING.matcher(name).matches() && !hasSucceeded) {
+        throw refusal(
+            entry,
+            "shows that its job has not finished, and there is no _SUCCESS; wait for the job, or run it again");
+      } else if (name.startsWith(".") || name.startsWith("_") && !isPartition) {
+        if (!BOOKKEEPING.matcher(name).matches()) {
+          notes.accept(entry + " is left out, since its name begins with _");
+        }
+      } else if (isPartition) {
+        add(entry, hasSucceeded);
+      } else if (isUnfinished(name)) {
+        throw refusal(
+            entry, "is named as an unfinished file or a spare copy; rename it, or remove it");
+      } else if (!Files.isRegularFile(entry)) {
+        throw refusal(
+            entry,
+            "is neither a file nor a folder named as in region=north; move it away, or name what is to be loaded");
+      } else if (!hasSucceeded || entry.toFile().length() > 0) {
+        files.add(entry);
+      }
+    }
+  }
+
+  private List<Path> checked() {
+    if (files.isEmpty()) {
+      throw refusal(root, "has no files to load");
+    }
+    List<String> names = Partition.of(files.getFirst()).names();
+    for (Path file : files) {
+      if (!Partition.of(file).names().equals(names)) {
+        throw refusal(
+            file,
+            "lies in other name=value folders than %s; load them apart"
+                .formatted(files.getFirst()));
+      }
+    }
+    return files;
+  }
+
+  /** Such a table keeps files whose rows it has deleted or replaced, or never committed. */
+  private static void requireNoTableLog(Path root, Path folder) {
+    Path metadata = folder.resolve("metadata");
+    boolean isIceberg =
+        Files.isDirectory(metadata)
+            && entries(metadata).stream().anyMatch(it -> it.toString().contains(".metadata.json"));
+    if (isIceberg
+        || Stream.of("_delta_log", ".hoodie", "_spark_metadata")
+            .anyMatch(log -> Files.exists(folder.resolve(log)))) {
+      throw refusal(
+          root,
+          "belongs to a table of Delta Lake, Iceberg, Hudi or a Spark stream, whose files are not its rows; read the table, and write it as plain Parquet");
+    }
+  }
+
+  private static List<Path> entries(Path folder) {
+    try (Stream<Path> entries = Files.list(folder)) {
+      return entries
+          .sorted(Comparator.comparing(it -> it.toString().codePoints().toArray(), Arrays::compare))
+          .toList();
+    } catch (IOException e) {
+      throw TextFiles.failure("list", folder, e);
+    }
+  }
+
+  private static IsochronException refusal(Path path, String problem) {
+    return SqlState.BAD_COPY_FORMAT.error(path + " " + problem);
+  }
+}
