@@ -55,6 +55,30 @@ aircompressor's zstd stream takes up to three stray bytes for the end of the fil
 misses a cut in any frame that begins in the same buffer as the one before, so `WholeZstd` calls its decoder directly. The JDK's gzip stream ignores whatever is no header. Commons Compress refuses it, but
 needs newer versions of three libraries that Calcite pins, so `WholeGzip` compares positions instead.
 
+## A cell with two readings, in any row
+
+`1.250` passed a strict COPY as 1.25, and the loader looked for it in five rows only. So did a quote between tabs that swallowed rows.
+
+| Where to look | Trouble |
+| --- | --- |
+| The gateway refuses `d.ddd` | It cannot know that a later value settles the column. Nearly every file of doubles with three decimals would be read again cell by cell, at seven times the cost. `--decimal point` would need an option that older gateways refuse |
+| The loader looks at every cell | About 0.4 s of CPU for each 100 MB, on the main job too |
+| The loader watches a column until one value shows the point (chosen) | Only a column that never shows it pays that |
+
+Three-decimal columns are settled by their scale. DOUBLE PRECISION, NUMERIC and intervals have none, so they need a value or an option; a small file with only `3.141` is now refused.
+`1500` beside `1.250` used to count as evidence for a fraction. It no longer does, since people type both.
+
+The loader's user CPU seconds for a delta of a million shipments in eight files, old and new alternately, on a busy machine and without the start-up cache:
+
+| File | Before | After |
+| --- | --- | --- |
+| The main job's | 0.77, 0.75, 0.67 | 0.69, 0.76, 0.69 |
+| The same with whole charges, so that the watch never ends | 0.66, 0.70, 0.75 | 1.06, 1.10, 1.27 |
+| The same with tabs, which are searched for quotes | 0.83, 0.75, 0.74 | 0.96, 0.85, 0.85 |
+
+Padding was also decided from five rows. `STRICT` now refuses a padded number, on a path that plain values never take, and the second reading asks for `--trim` if text has blanks too.
+Still judged by the first five rows is whether a spreadsheet has rounded a column to 15 digits: one id in ten ends in a zero, so no single value shows it.
+
 ## Replacing a table
 
 Comparing in the gateway would need every key of the files kept across streams, and cannot drop a row that
@@ -65,6 +89,11 @@ hash partitions on disk that are split again when they outgrow their budget. It 
 
 The cold store's code writes and reads only its own plain pages. Hardwood reads the other encodings and needs
 no Hadoop classes. Only its 1.1 beta has a writer.
+
+It trusts the footer, so `ParquetExtents` checks that first. Searching the bytes for a second `PAR1` would refuse a file that holds those letters, and miss a row group that the footer has lost.
+Instead the chunks, indexes and filters must cover the file. Between them may lie zeros, and the copy of a column's description that some writers add.
+Of Apache's sound test files this refuses two: one whose chunk sizes are short, on which the library spun, and one whose footer counts 0 rows of 6. Files of PyArrow, DuckDB, Polars and fastparquet pass.
+The check uses the library's internal Thrift readers, since Apache's would be one more jar to load at each start.
 
 ## The speed of the other formats
 
