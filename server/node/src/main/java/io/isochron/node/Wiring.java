@@ -8,6 +8,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.client.KnownMembers;
 import io.isochron.catalog.raft.CatalogMember;
+import io.isochron.catalog.raft.Divergence;
 import io.isochron.catalog.raft.MemberSettings;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
@@ -298,7 +299,9 @@ public final class Wiring {
   private Catalog join(List<String> members, @Nullable UUID cluster) {
     for (boolean told = false; ; told = true) {
       try {
-        return CatalogClient.join(network, scheduler, members, node.toNode(), cluster);
+        var client = CatalogClient.join(network, scheduler, members, node.toNode(), cluster);
+        Divergence.watch(client, network, scheduler);
+        return client;
       } catch (IsochronException e) {
         if (e.state() != SqlState.UNDEFINED_OBJECT || !node.role().equals(Node.CATALOG)) {
           throw e;

@@ -54,6 +54,7 @@ final class Simulation {
   private Simulation(long seed, Plant plant) {
     world = new SimWorld(seed);
     cluster = new SimCluster(world, plant, seed < FIRST_WITH_ZONES ? 0 : seed % 3 == 0 ? 2 : 3);
+    cluster.referee.alsoRequire(new SameStates(cluster));
   }
 
   static Summary run(long seed, Plant plant) {

@@ -102,7 +102,7 @@ public final class CatalogMember implements AutoCloseable {
     Spares spares = new Spares(log, peers, clock, settings.replaceAfter());
     serve(MemberMethods.SPARES, _ -> spares.standingBy());
     spares.start();
-    Divergence divergence = new Divergence(log, peers);
+    Divergence divergence = Divergence.ofMember(log, peers);
     serve(MemberMethods.DIGESTS, _ -> divergence.digests());
     stateTrouble = divergence::trouble;
     divergence.start();

@@ -1,64 +1,115 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.catalog.client.CatalogClient;
+import io.isochron.catalog.feed.Landmark;
+import io.isochron.catalog.feed.StateDigest;
+import io.isochron.catalog.raft.MemberMethods.Digests;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
-import java.lang.reflect.RecordComponent;
+import io.isochron.rpc.Network;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares this member's state with the others'. Each makes its own from the log, so a rule that
- * depended on anything else would part them in silence. Lasts for one run of Raft.
+ * Compares a copy of the catalog's state with the members'. Every node makes its own from the log,
+ * so a rule that depended on anything else, or that two releases ran differently, would part them
+ * in silence.
  */
-final class Divergence {
+public final class Divergence {
   private static final Logger LOG = LoggerFactory.getLogger(Divergence.class);
   private static final Duration LOOK_EVERY = Duration.ofSeconds(10);
 
-  private static final ClassValue<RecordComponent[]> COMPONENTS =
-      new ClassValue<>() {
-        @Override
-        protected RecordComponent[] computeValue(Class<?> type) {
-          return type.getRecordComponents();
-        }
-      };
+  /**
+   * What is compared, for as long as it lasts.
+   *
+   * @param voters their addresses, by name
+   * @param giveUp is told if a majority of them agree on another state
+   */
+  private record Copy(
+      String owner,
+      Supplier<CatalogState> latest,
+      Landmark landmark,
+      Supplier<Map<String, String>> voters,
+      BooleanSupplier isStopped,
+      Consumer<String> giveUp) {}
 
-  private final RatisLog log;
+  private final Copy copy;
   private final Peers peers;
-  private volatile Map<Long, Long> digests = Map.of();
+  private volatile Digests digests = new Digests(Format.written(), Map.of());
   private volatile @Nullable String trouble;
   private long indexAtLastLook;
 
-  Divergence(RatisLog log, Peers peers) {
-    this.log = log;
+  private Divergence(Copy copy, Peers peers) {
+    this.copy = copy;
     this.peers = peers;
+  }
+
+  /** For one run of Raft. A member that is outvoted takes the leader's state at its gate. */
+  static Divergence ofMember(RatisLog log, Peers peers) {
+    return new Divergence(
+        new Copy(
+            log.name(),
+            log.replica()::state,
+            log.replica().landmark(),
+            () -> log.voters().current(),
+            log::isStopped,
+            found -> log.fail(SqlState.DAMAGED.error(found))),
+        peers);
+  }
+
+  /** From now on halts a node if it is outvoted, since it may already have acted on its state. */
+  public static void watch(CatalogClient client, Network network, Scheduler scheduler) {
+    String advice = "; start this node again, and it takes theirs";
+    new Divergence(
+            new Copy(
+                client.boot().node(),
+                client::state,
+                client.landmark(),
+                () -> votersIn(client.state()),
+                client::isStopped,
+                found -> scheduler.halt(SqlState.DAMAGED.error(found + advice))),
+            new Peers(network, scheduler))
+        .start();
+  }
+
+  private static Map<String, String> votersIn(CatalogState state) {
+    return state.nodes().values().stream()
+        .filter(node -> node.role().equals(Node.CATALOG) && !node.spare())
+        .collect(Collectors.toMap(Node::name, Node::address));
   }
 
   void start() {
     Scheduler scheduler = peers.scheduler();
     scheduler.start(
         () -> {
-          for (scheduler.sleep(LOOK_EVERY); !log.isStopped(); scheduler.sleep(LOOK_EVERY)) {
-            if (Format.written() >= 4) {
-              digests = scheduler.call(Scheduler.Pool.BACKGROUND, this::digestSharedStates);
-              compare();
-            }
+          for (scheduler.sleep(LOOK_EVERY); !isStopped(); scheduler.sleep(LOOK_EVERY)) {
+            digests = scheduler.call(Scheduler.Pool.BACKGROUND, this::digestSharedStates);
+            compare(digests);
           }
         });
   }
 
-  MemberMethods.Digests digests() {
-    return new MemberMethods.Digests(Format.CURRENT, log.isStopped() ? Map.of() : digests);
+  private boolean isStopped() {
+    return copy.isStopped.getAsBoolean();
+  }
+
+  Digests digests() {
+    return isStopped() ? new Digests(Format.written(), Map.of()) : digests;
   }
 
   Optional<String> trouble() {
@@ -66,32 +117,32 @@ final class Divergence {
   }
 
   /** The others have the latest state too, once the log stands still. */
-  private Map<Long, Long> digestSharedStates() {
-    CatalogState latest = log.replica().state();
+  private Digests digestSharedStates() {
+    CatalogState latest = copy.latest.get();
+    int format = Format.written();
     Map<Long, Long> next = new TreeMap<>();
-    for (CatalogState state : List.of(log.replica().landmark(), latest)) {
+    for (CatalogState state : List.of(copy.landmark.state(), latest)) {
       if (state.index() > 0
           && (state.index() < latest.index() || state.index() == indexAtLastLook)) {
-        Long known = digests.get(state.index());
-        next.put(state.index(), known != null ? known : digest(state));
+        Long known = digests.release() == format ? digests.byIndex().get(state.index()) : null;
+        next.put(state.index(), known != null ? known : new StateDigest(format).of(state));
       }
     }
     indexAtLastLook = latest.index();
-    return next;
+    return new Digests(format, next);
   }
 
-  private void compare() {
-    Map<String, String> voters = log.voters().current();
-    Map<String, MemberMethods.Digests> replies =
-        peers.askAll(voters.values(), MemberMethods.DIGESTS);
+  private void compare(Digests mine) {
+    Map<String, String> voters = copy.voters.get();
+    Map<String, Digests> replies = peers.askAll(voters.values(), MemberMethods.DIGESTS);
     String found = null;
-    for (Map.Entry<Long, Long> own : digests.entrySet()) {
+    for (Map.Entry<Long, Long> own : mine.byIndex().entrySet()) {
       Map<Long, Set<String>> camps = new TreeMap<>();
       voters.forEach(
           (name, address) -> {
-            MemberMethods.Digests reply = replies.get(address);
+            Digests reply = replies.get(address);
             Long theirs =
-                reply == null || reply.release() != Format.CURRENT
+                reply == null || reply.release() != mine.release()
                     ? null
                     : reply.byIndex().get(own.getKey());
             if (theirs != null && !theirs.equals(own.getValue())) {
@@ -101,46 +152,13 @@ final class Divergence {
       if (!camps.isEmpty()) {
         found =
             "its state at entry %d differs from that of %s".formatted(own.getKey(), camps.values());
-        LOG.error("The catalog has a bug, or {} has bad memory: {}", log.name(), found);
+        LOG.error("The catalog has a bug, or {} has bad memory: {}", copy.owner, found);
         if (camps.values().stream().anyMatch(camp -> Voters.isMajority(camp, voters))) {
-          log.fail(SqlState.DAMAGED.error(found));
+          copy.giveUp.accept(found);
+          break;
         }
       }
     }
     trouble = found;
-  }
-
-  /** The same in every process, which neither hash codes nor the order of a set's elements are. */
-  static long digest(@Nullable Object value) {
-    return switch (value) {
-      case null -> 0;
-      case Record record ->
-          digest(
-              Arrays.stream(COMPONENTS.get(record.getClass()))
-                  .map(it -> partOf(record, it))
-                  .toList());
-      case Map<?, ?> map -> digest(map.entrySet());
-      case Map.Entry<?, ?> entry -> mix(digest(entry.getKey()), digest(entry.getValue()));
-      case Set<?> set -> set.stream().mapToLong(it -> mix(1, digest(it))).sum();
-      case List<?> list -> list.stream().mapToLong(Divergence::digest).reduce(1, Divergence::mix);
-      case Enum<?> constant -> constant.name().hashCode();
-      case byte[] bytes -> Arrays.hashCode(bytes);
-      case int[] numbers -> Arrays.hashCode(numbers);
-      case long[] numbers -> Arrays.hashCode(numbers);
-      default -> value.hashCode();
-    };
-  }
-
-  private static long mix(long before, long next) {
-    return Long.rotateLeft((before * 31 + next) * 0x9E3779B97F4A7C15L, 29);
-  }
-
-  private static @Nullable Object partOf(Record record, RecordComponent component) {
-    try {
-      component.getAccessor().setAccessible(true);
-      return component.getAccessor().invoke(record);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError(component.toString(), e);
-    }
   }
 }

@@ -57,7 +57,7 @@ final class MemberMethods {
   static final Method<Done, StandingBy> SPARES =
       Method.of("member.spares", Lane.CONTROL, Done.class, StandingBy.class);
 
-  /** Since version 4. */
+  /** One of format 3's release does not answer, and one of format 4's has none at version 3. */
   static final Method<Done, Digests> DIGESTS =
       Method.of("member.digests", Lane.CONTROL, Done.class, Digests.class);
 
@@ -89,7 +89,11 @@ final class MemberMethods {
   /** The spares that are not needed, by a leader's log that ends here and set its voters there. */
   record StandingBy(Set<String> spares, Position last, long votersIndex) {}
 
-  /** Of some states, by their indexes. Those of another release may have other parts. */
+  /**
+   * Of some states, by their indexes.
+   *
+   * @param release the format whose components they cover
+   */
   record Digests(int release, Map<Long, Long> byIndex) {}
 
   record RaiseTerm(UUID clusterId, String sender, long term) {}

@@ -83,6 +83,9 @@ final class RatisMachine extends BaseStateMachine {
   /** A snapshot could not be loaded, so the member is stopping and applies nothing more. */
   private volatile boolean broken;
 
+  /** An entry has been applied that no later start may replay. Only the applying thread's. */
+  private boolean owesSnapshot;
+
   private Voters voters;
   private volatile boolean reloading;
   private volatile long ledTerm = -1;
@@ -234,9 +237,8 @@ final class RatisMachine extends BaseStateMachine {
               CompletableFuture<Outcome> own = held.add(entry);
               for (HeldEntries.Held next : held.release()) {
                 if (next.logged().hasConfigurationEntry()) {
-                  if (!voters.former().isEmpty()) {
-                    beginSnapshot(); // A gate can then tell a catalog that never had this change.
-                  }
+                  // A gate can then tell a catalog that never had this change.
+                  owesSnapshot |= !voters.former().isEmpty();
                   voters =
                       Voters.of(next.logged().getIndex(), next.logged().getConfigurationEntry());
                   replica.skip(next.logged().getIndex());
@@ -252,6 +254,11 @@ final class RatisMachine extends BaseStateMachine {
               }
               return own;
             });
+    if (owesSnapshot) {
+      owesSnapshot = false;
+      // Not in the background: one that is being saved there may be of an earlier state.
+      var _ = saveSnapshot();
+    }
     answers.forEach(Runnable::run);
     return outcome;
   }
@@ -262,8 +269,8 @@ final class RatisMachine extends BaseStateMachine {
     Outcome outcome =
         replica.apply(entry.logged().getTerm(), index, entry.bytes(), committed.getAsLong());
     // A release without that bug must not replay the entry, and accept it.
-    boolean metBug = outcome.refusal() != null && outcome.refusal().state() == SqlState.INTERNAL;
-    if (replica.needsSpill() || metBug) {
+    owesSnapshot |= outcome.refusal() != null && outcome.refusal().state() == SqlState.INTERNAL;
+    if (replica.needsSpill()) {
       beginSnapshot();
     }
     if (purges(before, replica.state())) {

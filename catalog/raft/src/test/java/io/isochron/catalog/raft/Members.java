@@ -254,6 +254,13 @@ final class Members implements AutoCloseable {
     return client;
   }
 
+  /** Joins a node that compares its state with the members', as {@code Wiring} has it. */
+  CatalogClient joinComparing(String name) {
+    CatalogClient client = join(name);
+    Divergence.watch(client, runs.get(name), runs.get(name).scheduler);
+    return client;
+  }
+
   /** Starts a node that has a data folder, as {@code Wiring} does. Does not block. */
   CompletableFuture<Catalog> joinWithDisk(String name, UUID cluster) {
     stop(name);

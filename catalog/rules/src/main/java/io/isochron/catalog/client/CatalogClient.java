@@ -3,6 +3,7 @@ package io.isochron.catalog.client;
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.feed.Landmark;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.Boot;
@@ -404,6 +405,14 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   @Override
   public Optional<String> leader() {
     return leader.last().map(found -> found.leading().member());
+  }
+
+  public Landmark landmark() {
+    return follower.landmark();
+  }
+
+  public boolean isStopped() {
+    return follower.isStopped();
   }
 
   /** Stops following the feed. The run itself ends when the node is marked down or starts again. */

@@ -3,6 +3,7 @@ package io.isochron.catalog.client;
 import static io.isochron.core.error.Invariants.invariant;
 
 import io.isochron.catalog.feed.Feed;
+import io.isochron.catalog.feed.Landmark;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Labels;
 import io.isochron.catalog.machine.Rules;
@@ -41,6 +42,7 @@ final class CatalogMirror {
   private final Signal changed = new Signal();
   private final Watermark reached = new Watermark();
   private final LastGrants lastGrants = new LastGrants();
+  private final Landmark landmark = new Landmark();
   private final Feed feed;
 
   /** Held while events are replayed. The lock on this is only ever held for a moment. */
@@ -85,6 +87,10 @@ final class CatalogMirror {
 
   LastGrants lastGrants() {
     return lastGrants;
+  }
+
+  Landmark landmark() {
+    return landmark;
   }
 
   boolean isStopped() {
@@ -167,6 +173,7 @@ final class CatalogMirror {
         next.index() == event.index(),
         "an entry that changed the leader's state changes a follower's");
     lastGrants.note(state, next);
+    landmark.note(state, next);
     if (isUpIn(state) && !isUpIn(next)) {
       lastMarkedDown = event.index();
     }

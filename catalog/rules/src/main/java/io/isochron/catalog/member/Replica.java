@@ -1,6 +1,7 @@
 package io.isochron.catalog.member;
 
 import io.isochron.catalog.feed.Feed;
+import io.isochron.catalog.feed.Landmark;
 import io.isochron.catalog.history.History;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Machine;
@@ -39,8 +40,8 @@ public final class Replica {
   private final History history;
   private final Feed feed;
   private final Publisher publisher = new Publisher();
+  private final Landmark landmark = new Landmark();
   private volatile Previewer previewer = (_, _, _) -> {};
-  private volatile CatalogState landmark = CatalogState.UNFORMED;
   private Machine machine;
   private int unannounced;
 
@@ -105,9 +106,7 @@ public final class Replica {
       history.addDefinitions(step.events().getFirst(), Redefinition.between(state(), step));
     }
     if (next.index() == index) {
-      if (minuteOf(next) != minuteOf(state())) {
-        landmark = state();
-      }
+      landmark.note(state(), next);
       unannounced++;
       feed.add(List.of(new Feed.Kept(event, next.stampedAt())), next);
     }
@@ -117,15 +116,7 @@ public final class Replica {
     return step.outcome();
   }
 
-  private static long minuteOf(CatalogState state) {
-    return state.stampedAt().getEpochSecond() / 60;
-  }
-
-  /**
-   * The last state of an earlier minute, which members have in common for long enough to compare
-   * it.
-   */
-  public CatalogState landmark() {
+  public Landmark landmark() {
     return landmark;
   }
 
