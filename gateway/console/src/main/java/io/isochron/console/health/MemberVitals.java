@@ -57,7 +57,10 @@ public record MemberVitals(Catalog catalog, Scheduler scheduler, BooleanSupplier
 
   private static String cost(Node down) {
     return switch (down.role()) {
-      case Node.CATALOG -> "the catalog has a %s fewer".formatted(down.spare() ? "spare" : "vote");
+      case Node.CATALOG ->
+          down.spare()
+              ? "the catalog has a spare fewer, and would wait for it after a full stop"
+              : "the catalog has a vote fewer";
       case Node.GATEWAY -> "its clients must use another gateway";
       default -> "its copies fall behind and other nodes keep their stages for it";
     };
