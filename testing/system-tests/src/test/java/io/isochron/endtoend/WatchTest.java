@@ -112,7 +112,7 @@ class WatchTest extends OnCluster {
   @Test
   void aLoaderThatStandsByVouchesForRenamesAndAnOptionForTheRest(@TempDir Path root)
       throws Exception {
-    first.run("CREATE TABLE handed (id INT PRIMARY KEY)");
+    first.run("CREATE TABLE handed (id INT PRIMARY KEY, note TEXT)");
     Files.createDirectory(root.resolve("in"));
     Files.writeString(root.resolve("in/1.csv"), "id\n1\n");
     startWatcher(root, "handed");
@@ -120,15 +120,17 @@ class WatchTest extends OnCluster {
     startWatcher(root, "handed");
     awaitNote(root, "stands by");
     watchers.removeFirst().destroyForcibly();
-    deliver(root, "2.csv", "id\n2\n");
+    Path part = Files.createDirectories(root.resolve("job/id=2")).resolve("part.csv");
+    Files.writeString(part, "note\nfrom a folder\n");
+    Files.move(root.resolve("job"), root.resolve("in/2"));
     mark(root, "1.csv");
-    await(root, "_loaded/2.csv");
+    await(root, "_loaded/2");
 
     stopWatchers();
     deliver(root, "3.csv", "id\n3\n");
     startWatcher(root, "handed", "--assume-whole");
     await(root, "_loaded/3.csv");
-    assertThat(first.rows("TABLE handed")).containsExactlyInAnyOrder("1", "2", "3");
+    assertThat(first.rows("SELECT id FROM handed")).containsExactlyInAnyOrder("1", "2", "3");
   }
 
   @Test

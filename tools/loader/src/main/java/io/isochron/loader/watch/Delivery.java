@@ -1,25 +1,21 @@
 package io.isochron.loader.watch;
 
-import io.isochron.config.TextFiles;
 import io.isochron.core.error.SqlState;
+import io.isochron.loader.input.Folder;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A file, or a folder of files, that is to become one delta. */
 record Delivery(Path path) {
   static final Comparator<Delivery> BY_NAME = Comparator.comparing(Delivery::name, Inbox.ORDER);
-
-  /** The endings under which programs write a file before they rename it. */
-  private static final Pattern UNFINISHED =
-      Pattern.compile("(?is).*(?:\\.(?:tmp|temp|part|partial|filepart|crdownload|_copying_)|~)");
 
   private static final String MARKER = ".done";
 
@@ -32,7 +28,10 @@ record Delivery(Path path) {
 
   /** Whether it is no delivery, though it lies in the watched folder. */
   boolean isIgnored() {
-    return isHidden() || isUnfinished() || isMarker();
+    return name().startsWith(".")
+        || name().startsWith("_")
+        || Folder.isUnfinished(name())
+        || isMarker();
   }
 
   private boolean isMarker() {
@@ -43,55 +42,37 @@ record Delivery(Path path) {
     return name().indexOf('\uFFFD') >= 0;
   }
 
-  /** As Hadoop and Spark name what is no data, such as _SUCCESS and .part-0.crc. */
-  private boolean isHidden() {
-    return name().startsWith(".") || name().startsWith("_");
-  }
-
-  private boolean isUnfinished() {
-    return UNFINISHED.matcher(name()).matches();
-  }
-
-  /** The files to load, in the order of their names. */
+  /** What to load: itself, or nothing if it is the folder of a job that had no rows. */
   List<Path> files() {
     if (hasBadName()) {
       throw SqlState.INVALID_UTF8.error("the name " + path + " is not in UTF-8; give it another");
     }
-    List<Path> files = parts();
-    for (Path file : files) {
-      if (new Delivery(file).isUnfinished()) {
-        throw SqlState.BAD_COPY_FORMAT.error(
-            file + " is named as an unfinished file or a spare copy; rename it, or remove it");
-      }
-      if (!Files.isRegularFile(file)) {
-        throw SqlState.NOT_SUPPORTED.error(
-            file
-                + " is no regular file; deliver a file, or one folder of files, and make any link absolute");
-      }
+    if (!Files.isDirectory(path) && !Files.isRegularFile(path)) {
+      throw SqlState.NOT_SUPPORTED.error(
+          path + " is no regular file; deliver a file or a folder, and make any link absolute");
     }
-    return files;
+    String[] names = path.toFile().list();
+    return names != null && Stream.of(names).allMatch(it -> it.matches("\\.?_SUCCESS(?:\\.crc)?"))
+        ? List.of()
+        : List.of(path);
   }
 
+  /** The file itself, or what a folder holds at any depth. */
   private List<Path> parts() {
     if (!Files.isDirectory(path)) {
       return List.of(path);
     }
-    try (Stream<Path> entries = Files.list(path)) {
-      return entries
-          .map(Delivery::new)
-          .filter(part -> !part.isHidden())
-          .sorted(BY_NAME)
-          .map(Delivery::path)
-          .toList();
-    } catch (IOException e) {
-      throw TextFiles.failure("list", path, e);
+    try (Stream<Path> entries = Files.walk(path.resolve("."))) {
+      return entries.skip(1).sorted().toList();
+    } catch (IOException | UncheckedIOException unreadable) {
+      return List.of(path); // Loading it says what is wrong.
     }
   }
 
   /** Differs once anything has been written to it. Moving it to another folder changes nothing. */
   String stamp() {
     StringBuilder stamp = new StringBuilder();
-    for (Path file : Files.isReadable(path) ? parts() : List.<Path>of()) {
+    for (Path file : parts()) {
       stamp.append(file.getFileName());
       try {
         BasicFileAttributes seen = Files.readAttributes(file, BasicFileAttributes.class);

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import io.isochron.config.TextFiles;
 import io.isochron.core.run.FolderNotices;
 import io.isochron.loader.input.Dialect;
+import io.isochron.loader.input.Folder;
 import io.isochron.loader.load.Load;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,7 +74,12 @@ class IntakeTest {
   }
 
   private long save(Load load, Runnable beforeCommit) throws SQLException {
-    String content = load.files().stream().map(TextFiles::read).collect(Collectors.joining("+"));
+    String content =
+        load.files().stream()
+            .flatMap(
+                it -> Files.isDirectory(it) ? Folder.files(it, _ -> {}).stream() : Stream.of(it))
+            .map(TextFiles::read)
+            .collect(Collectors.joining("+"));
     try {
       if (!ledger.containsKey(load.label())) {
         whileLoading.happen();
@@ -351,13 +358,29 @@ class IntakeTest {
   }
 
   @Test
-  void neitherNestedFoldersNorAnEmptyReplacementAreLoaded() throws IOException {
+  void aPartitionedFolderIsOneDeltaAndAWriteDeepInItVoidsItsRename() throws IOException {
+    for (String name : List.of("1", "2")) {
+      Path day = Files.createDirectories(root.resolve("job/day=5"));
+      Files.writeString(day.resolve("part"), name);
+      Files.move(day.getParent(), folder.resolve(name));
+    }
+    step();
+    Files.writeString(folder.resolve("2/day=5/part"), "half", APPEND);
+    assertThat(step()).isEqualTo(unproven("2"));
+    assertThat(ledger.values()).containsExactly("1");
+  }
+
+  @Test
+  void neitherAnUnfinishedJobNorAnEmptyReplacementIsLoaded() throws IOException {
     options = new Load("t", List.of(), Dialect.of(true), null, Duration.ZERO, 0, true, 0);
     Files.createDirectories(folder.resolve("2/day=5"));
     mark("2");
     assertThat(step()).isInstanceOf(Intake.SetAside.class);
     Files.createDirectories(folder.resolve("1/_temporary"));
     mark("1");
+    assertThat(step()).isInstanceOf(Intake.SetAside.class);
+    Files.createDirectory(folder.resolve("0"));
+    mark("0");
     assertThat(step()).isInstanceOf(Intake.SetAside.class);
     assertThat(ledger).isEmpty();
   }
