@@ -197,7 +197,7 @@ final class Dispatch {
                       declare,
                       inBlock,
                       snapshot,
-                      () -> queries.select(planning.plan(declare.query(), snapshot.forQuery()))));
+                      () -> queries.declare(planning.plan(declare.query(), snapshot.forQuery()))));
       case Statement.Fetch fetch -> blocking(() -> control.fetch(fetch));
       case Statement.Close close -> blocking(() -> control.close(close));
       case Statement.Commit _ -> control.end(true);

@@ -140,9 +140,6 @@ class DefaultsOfWritesTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its defaults are computed once a batch of rows is known to be new",
-      withExceptions = AssertionError.class)
   void soDoesTheDefaultOfAnUpsert() throws SQLException {
     one.run(
         "CREATE SEQUENCE #_s; CREATE TABLE #_t (id INT PRIMARY KEY, ref INT DEFAULT currval('#_s'))");
@@ -151,9 +148,6 @@ class DefaultsOfWritesTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a subquery draws a batch at a time",
-      withExceptions = AssertionError.class)
   void soDoesOneWhoseNumberASubqueryDraws() throws SQLException {
     createWithDrawnKey();
     one.run(
@@ -162,9 +156,6 @@ class DefaultsOfWritesTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the defaults are drawn after a batch of values",
-      withExceptions = AssertionError.class)
   void eachOfSeveralRowsReadsTheNumberThatTheRowBeforeDrew() throws SQLException {
     createWithDrawnKey();
     one.run("INSERT INTO #_t (v) SELECT currval('#_s') FROM generate_series(1, 3)");
@@ -172,9 +163,6 @@ class DefaultsOfWritesTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it is computed after a batch of rows",
-      withExceptions = AssertionError.class)
   void returningReadsTheNumberOfItsOwnRow() throws SQLException {
     createWithDrawnKey();
     assertThat(one.run("INSERT INTO #_t (v) VALUES (1), (2) RETURNING id, currval('#_s')"))
@@ -182,9 +170,6 @@ class DefaultsOfWritesTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each added column is filled on its own",
-      withExceptions = AssertionError.class)
   void anAddedColumnReadsTheNumberThatAnotherDrewForItsRow() throws SQLException {
     createWithDrawnKey();
     one.run("INSERT INTO #_t (v) VALUES (1), (2)");

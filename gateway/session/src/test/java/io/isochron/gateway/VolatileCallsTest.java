@@ -73,7 +73,7 @@ class VolatileCallsTest extends GatewayTest {
                 SELECT count(*) FROM (
                   SELECT n, max(nextval('#_lag')) OVER (PARTITION BY n / 10000 ORDER BY n) AS drawn
                   FROM generate_series(29999, 0, -1) n) q
-                WHERE drawn = n + 4"""))
+                WHERE drawn = n + 3"""))
         .isEqualTo("30000");
   }
 

@@ -123,7 +123,8 @@ public final class LightQuery {
                 Resources.NONE,
                 null,
                 MemoryBudget.unlimited().hold(""),
-                new SharedResults(Set.of()))
+                new SharedResults(Set.of()),
+                false)
             .evaluators();
     FewRows rows = read.fewRows(evaluators);
     return rows == null ? null : new Input(rows, read.arguments(evaluators));

@@ -115,7 +115,9 @@ final class OrderedSteps {
       Parts rows =
           keyed.size() == types.size()
               ? given
-              : run.evaluating(externals, _ -> given.map(it -> it.projection(keyed.exprs())));
+              : run.evaluating(
+                  externals,
+                  _ -> run.inputOf(externals, given).map(it -> it.projection(keyed.exprs())));
       return ExternalSort.sort(run, rows, keyed.types(), keys, offset, wanted)
           .map(it -> it.columnRange(0, types.size()));
     };

@@ -3,6 +3,7 @@ package io.isochron.executor;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.context.QueryContext;
+import io.isochron.executor.context.SequenceCall;
 import io.isochron.executor.context.Slice;
 import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.plan.Plan;
@@ -18,10 +19,12 @@ public final class Query {
   private final List<DataType> types;
   private final Step root;
   private final Set<Plan> repeated;
+  private final List<SequenceCall> sequenceCalls;
 
   private Query(Plan plan, Step root) {
     types = plan.types();
     repeated = RepeatedPlans.of(plan);
+    sequenceCalls = SequenceCalls.in(plan);
     this.root = root;
   }
 
@@ -38,6 +41,10 @@ public final class Query {
     return types;
   }
 
+  public List<SequenceCall> sequenceCalls() {
+    return sequenceCalls;
+  }
+
   /**
    * The query's rows. It starts when they are first read, so every error comes from {@code next}.
    * The caller closes the result, also after an error.
@@ -50,7 +57,11 @@ public final class Query {
     Hold hold = context.memory().hold("a query's sorts, groups and joins");
     SharedResults shared = new SharedResults(repeated);
     RowCursor rows =
-        Cursors.lazy(() -> new Run(context, resources, trace, hold, shared).open(root));
+        Cursors.lazy(
+            () -> {
+              boolean takesTurns = !sequenceCalls.isEmpty() && context.takesTurns(sequenceCalls);
+              return new Run(context, resources, trace, hold, shared, takesTurns).open(root);
+            });
     RowCursor timed =
         () -> {
           resources.setIdle(false);

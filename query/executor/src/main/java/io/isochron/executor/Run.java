@@ -54,6 +54,7 @@ final class Run extends Worker {
       Map<List<Expr.Literal>, IsochronException> lastFailure) {}
 
   private final QueryContext context;
+  private final boolean takesTurns;
 
   private final Map<Expr.SessionCall, Vector> sessionValues;
   private final IdentityHashMap<Plan, Subquery> subqueries;
@@ -78,7 +79,8 @@ final class Run extends Worker {
       Resources resources,
       @Nullable Trace trace,
       Hold hold,
-      SharedResults shared) {
+      SharedResults shared,
+      boolean takesTurns) {
     super(
         resources,
         new Memory(context.memoryLimit(), hold),
@@ -86,6 +88,7 @@ final class Run extends Worker {
     this.trace = trace;
     this.shared = shared;
     this.context = context;
+    this.takesTurns = takesTurns;
     sessionValues = new HashMap<>();
     subqueries = new IdentityHashMap<>(0);
     outerValues = List.of();
@@ -101,6 +104,7 @@ final class Run extends Worker {
       Map<Integer, Spool> workTables) {
     super(parent.resources(), parent.memory(), parent.buffers());
     context = parent.context;
+    takesTurns = parent.takesTurns;
     trace = parent.trace;
     shared = parent.shared;
     slices = new Slices(outerValues.isEmpty() && workTables.isEmpty());
@@ -207,9 +211,21 @@ final class Run extends Worker {
     return Lookahead.joiningFew(parts(step), this);
   }
 
+  /** See {@link QueryContext#takesTurns}. */
+  boolean takesTurns() {
+    return takesTurns;
+  }
+
+  /** The input of an operator that evaluates expressions; a row at a time, if they need that. */
+  Parts inputOf(Externals externals, Parts rows) {
+    return takesTurns && externals.useSequences()
+        ? rows.observed((part, _) -> Cursors.singly(part))
+        : rows;
+  }
+
   /** Starts an operator that evaluates expressions; on this thread alone, if they need that. */
   Parts evaluating(Externals externals, Function<Task, Parts> operator) {
-    if (externals.vary()) {
+    if (externals.vary() || takesTurns && externals.useSequences()) {
       Task alone = new Alone();
       return Parts.of(operator.apply(alone).gather(alone));
     }

@@ -27,7 +27,8 @@ record Step(String label, List<Step> inputs, Function<Run, Parts> start) {
     return new Step(
         newLabel,
         List.of(this),
-        run -> run.evaluating(externals, _ -> run.parts(this).map(transform)));
+        run ->
+            run.evaluating(externals, _ -> run.inputOf(externals, run.parts(this)).map(transform)));
   }
 
   List<String> explain() {

@@ -26,6 +26,7 @@ import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
 import io.isochron.executor.window.Windows;
 import java.time.ZoneOffset;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -114,17 +115,18 @@ final class Steps {
   }
 
   static Step project(Step input, List<Expr> columns) {
-    boolean byRow = RowByRow.isNeededBy(columns);
-    return input.map(
-        "Project",
-        columns,
-        evaluators ->
-            byRow
-                ? RowByRow.of(evaluators.projection(columns), ExprTrees.types(columns))
-                : evaluators.projection(columns));
+    return input.map("Project", columns, evaluators -> evaluators.projection(columns));
   }
 
   private static RowCursor values(Plan.Values values, Run run) {
+    if (run.takesTurns() && values.rows().size() > 1) {
+      Iterator<List<Expr>> rest = values.rows().iterator();
+      return Cursors.inTurn(
+          () ->
+              rest.hasNext()
+                  ? values(new Plan.Values(values.types(), List.of(rest.next())), run)
+                  : null);
+    }
     Vector[] columns = Rows.empty(values.types()).columns();
     try (Memory.Share share = run.memory().share("VALUES")) {
       for (List<Expr> row : values.rows()) {

@@ -2,6 +2,7 @@ package io.isochron.sql;
 
 import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.StoredExpression;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import java.util.List;
@@ -60,7 +61,15 @@ public enum VolatileFunction {
 
   /** Whether a default's text has the name of any of some functions. */
   public static boolean mayBeCalledBy(Set<VolatileFunction> functions, ComputedDefault computed) {
-    String text = computed.expression().text().toLowerCase(Locale.ROOT);
+    return mayBeCalledBy(functions, computed.expression());
+  }
+
+  public static boolean mayUseSequence(StoredExpression stored) {
+    return mayBeCalledBy(DRAWING, stored) || mayBeCalledBy(READING, stored);
+  }
+
+  private static boolean mayBeCalledBy(Set<VolatileFunction> functions, StoredExpression stored) {
+    String text = stored.text().toLowerCase(Locale.ROOT);
     return functions.stream().anyMatch(it -> text.contains(it.sqlName()));
   }
 

@@ -1,8 +1,10 @@
 package io.isochron.gateway.change;
 
+import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.statement.Alteration;
+import io.isochron.sql.statement.DefaultDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +29,7 @@ final class AlterationSteps {
     List<Alteration> ofTypes =
         changes.stream().filter(it -> it.pass() == Alteration.Pass.SET_TYPE).toList();
     Set<String> read = onlyRead(ofTypes);
+    List<Alteration> together = filledTogether(changes);
     List<Step> steps = new ArrayList<>();
     List<Step> later = new ArrayList<>();
     for (Alteration change : changes) {
@@ -34,7 +37,11 @@ final class AlterationSteps {
       if (change.pass() == Alteration.Pass.DROP) {
         steps.add(new Step(List.of(change), isRead));
       }
-      if (isRead
+      if (together.contains(change)) {
+        if (later.stream().noneMatch(it -> it.changes().equals(together))) {
+          later.add(new Step(together, false));
+        }
+      } else if (isRead
           || change.pass() != Alteration.Pass.DROP && change.pass() != Alteration.Pass.SET_TYPE) {
         later.add(new Step(List.of(change), false));
       }
@@ -44,6 +51,20 @@ final class AlterationSteps {
     }
     steps.addAll(later);
     return steps;
+  }
+
+  /** The added columns, if a default may read the number that another draws for the same row. */
+  private static List<Alteration> filledTogether(List<Alteration> changes) {
+    Set<String> names = new HashSet<>();
+    for (Alteration change : changes) {
+      if (change instanceof Alteration.AddColumn add
+          && add.column().byDefault() instanceof DefaultDefinition.Expression(var source)) {
+        addNames(source.tokens(), names);
+      }
+    }
+    return VolatileFunction.READING.stream().anyMatch(it -> names.contains(it.sqlName()))
+        ? changes.stream().filter(Alteration.AddColumn.class::isInstance).toList()
+        : List.of();
   }
 
   /** The names in the USING clauses, less those of the columns that change their types. */

@@ -116,14 +116,8 @@ public final class Alterations {
     switch (step.changes().getFirst()) {
       case Alteration.OfConstraints(ConstraintAlteration change) ->
           new ConstraintDefinitions(HeldTable.take(session, table)).run(change);
-      case Alteration.AddColumn(ColumnDefinition column, var constraints, boolean ifNotExists) -> {
-        if (!ifNotExists || !has(column.name())) {
-          add(column.resolved(session.searchPath().types(view.state())));
-          new ConstraintDefinitions(HeldTable.take(session, table)).addAll(constraints);
-        } else {
-          session.definitions().requireSettled(table.name());
-        }
-      }
+      case Alteration.AddColumn _ ->
+          addAll(step.changes().stream().map(Alteration.AddColumn.class::cast).toList());
       case Alteration.DropColumn(String column, boolean ifExists, boolean cascade) -> {
         if (step.onlyDependents() && has(column)) {
           dropDependents(ConstraintDefinitions.column(table, column), cascade);
@@ -213,7 +207,33 @@ public final class Alterations {
     return table.schema().column(column).isPresent();
   }
 
-  private void add(ColumnDefinition column) {
+  /** Each old row gets its own values of all these columns before the next does. */
+  private void addAll(List<Alteration.AddColumn> columns) {
+    Alterations latest = this;
+    List<Alteration.AddColumn> added = new ArrayList<>();
+    List<String> unfilled = new ArrayList<>();
+    for (Alteration.AddColumn each : columns) {
+      ColumnDefinition column = each.column();
+      if (each.ifNotExists() && latest.has(column.name())) {
+        session.definitions().requireSettled(table.name());
+        continue;
+      }
+      if (!latest.add(column.resolved(session.searchPath().types(view.state())))) {
+        unfilled.add(column.name());
+      }
+      added.add(each);
+      latest = new Alterations(session, locked(), HeldTable.take(session, table).table());
+    }
+    if (!unfilled.isEmpty()) {
+      HeldTable held = HeldTable.take(session, table);
+      ColumnDefaults.fill(held, unfilled.stream().map(held.table()::column).toList());
+    }
+    added.forEach(
+        it -> new ConstraintDefinitions(HeldTable.take(session, table)).addAll(it.constraints()));
+  }
+
+  /** Returns whether the old rows have their values. */
+  private boolean add(ColumnDefinition column) {
     ConstraintChange.SetDefault defined = ColumnDefaults.define(session, view.state(), column);
     Vector ofOldRows = ColumnDefaults.sharedValue(session, column, defined);
     if (column.notNull() && ofOldRows != null && ofOldRows.isNull(0) && !has(column.name())) {
@@ -235,9 +255,7 @@ public final class Alterations {
     }
     HeldTable held = HeldTable.take(session, table);
     ColumnDefaults.complete(held, column.name(), column.byDefault(), defined);
-    if (ofOldRows == null) {
-      ColumnDefaults.fill(held, held.table().column(column.name()));
-    }
+    return ofOldRows != null;
   }
 
   /** A state that shows the transaction's lock, since when nobody else has changed the table. */

@@ -17,9 +17,12 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.ComputedDefault;
+import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.KeyCodec;
 import io.isochron.core.schema.Schema;
+import io.isochron.executor.SequenceCalls;
+import io.isochron.executor.context.SequenceCall;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.constraint.Expressions;
@@ -28,6 +31,7 @@ import io.isochron.pgvalues.ValueFormats;
 import io.isochron.sql.VolatileFunction;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -163,6 +167,27 @@ public final class ChangeLayout implements WholeRows {
                 !named.contains(it)
                     && isComputed(it.id())
                     && VolatileFunction.isCalledBy(defaultExpression(it)));
+  }
+
+  /**
+   * The calls of sequences' functions in the checks and in the defaults that it computes.
+   *
+   * @param besideOthers whether the statement has any of its own. Among themselves, the defaults
+   *     take turns anyway
+   */
+  List<SequenceCall> sequenceCalls(boolean besideOthers) {
+    List<Expr> computed = new ArrayList<>();
+    for (Constraint.Check check : schema.constraints(Constraint.Check.class)) {
+      if (VolatileFunction.mayUseSequence(check.condition())) {
+        computed.add(Expressions.condition(check.condition(), schema.columns()));
+      }
+    }
+    if (besideOthers || !computed.isEmpty()) {
+      schema.columns().stream()
+          .filter(it -> isComputed(it.id()) && !named.contains(it))
+          .forEach(it -> computed.add(defaultExpression(it)));
+    }
+    return SequenceCalls.in(computed);
   }
 
   private boolean mayReadNumber(Column column) {

@@ -12,7 +12,10 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import io.isochron.executor.Query;
+import io.isochron.executor.context.SequenceCall;
 import io.isochron.executor.plan.TableRef;
+import io.isochron.executor.rows.Cursors;
+import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.OwnChanges;
@@ -33,10 +36,12 @@ import io.isochron.sql.Planned;
 import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** INSERT, UPSERT, UPDATE, DELETE, MERGE and LOCK TABLE. They block. */
 public final class Changes {
@@ -235,14 +240,20 @@ public final class Changes {
     if (!isBlind(change)) {
       writer.dependsOnRows();
     }
+    boolean takesTurns = run.expect(sequenceCalls(plan, layout));
+    if (takesTurns) {
+      writer.takeTurns();
+    }
+    UnaryOperator<RowCursor> inTurn = takesTurns ? Cursors::singly : rows -> rows;
     if (change.verb() == Statement.Verb.MERGE) {
       MergeWriter merged = new MergeWriter(writer, layout, change.actions());
-      run.start(plan).drain(merged::write);
+      inTurn.apply(run.start(plan)).drain(merged::write);
       return;
     }
     if (change.conflict() != Planned.Conflict.REFUSE) {
       try (Conflicts conflicts = new Conflicts(session, change, run, writer, layout)) {
-        run.start(plan)
+        inTurn
+            .apply(run.start(plan))
             .drain(
                 rows -> {
                   Rows written = conflicts.write(rows);
@@ -283,8 +294,8 @@ public final class Changes {
                   ? (_, batch) -> writer.add(batch)
                   : (_, batch) -> writer.deleteNamed(batch);
         };
-    (namedKeys == null ? plan.query() : namedKeys)
-        .run(run)
+    inTurn
+        .apply((namedKeys == null ? plan.query() : namedKeys).run(run))
         .drain(
             rows -> {
               if (rows.count() > 0) {
@@ -292,6 +303,18 @@ public final class Changes {
                 returned.add(rows.columnRange(width, rows.width()));
               }
             });
+  }
+
+  /** Those of a change's queries, and of the defaults and checks that its writer computes. */
+  private static List<SequenceCall> sequenceCalls(CompiledPlan plan, ChangeLayout layout) {
+    List<SequenceCall> calls = new ArrayList<>(plan.query().sequenceCalls());
+    if (plan.returned() != null) {
+      calls.addAll(plan.returned().sequenceCalls());
+    }
+    if (((Planned.Change) plan.planned()).verb() != Statement.Verb.DELETE) {
+      calls.addAll(layout.sequenceCalls(!calls.isEmpty()));
+    }
+    return calls;
   }
 
   /** Whether a change does the same whatever rows its table has. */

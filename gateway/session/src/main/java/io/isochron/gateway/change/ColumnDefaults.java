@@ -217,17 +217,17 @@ final class ColumnDefaults {
   }
 
   /**
-   * Gives every row the default of a column that has just been added, where each gets another
-   * value.
+   * Gives every row the defaults of columns that have just been added, where each gets other
+   * values.
    */
-  static void fill(HeldTable held, Column added) {
+  static void fill(HeldTable held, List<Column> added) {
     Table table = held.table();
     List<Column> columns = table.schema().columns();
-    List<Column> others = columns.stream().filter(it -> it.id() != added.id()).toList();
+    List<Column> others = columns.stream().filter(it -> !added.contains(it)).toList();
     held.session().transaction().overlay().requireUnshared(table);
     TableWriter writer = new TableWriter(held.session(), table);
     try (LatestRows latest = new LatestRows(held.session())) {
-      writer.skipConstraints(); // None is on the new column yet.
+      writer.skipConstraints(); // None is on the new columns yet.
       ChangeLayout layout = writer.layout(others);
       latest
           .run(LatestRows.scan(table, others))

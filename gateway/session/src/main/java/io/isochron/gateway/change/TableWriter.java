@@ -81,6 +81,8 @@ final class TableWriter {
   /** Whether the statement may both delete rows and name only some of their columns. */
   private boolean mixesDeletes;
 
+  private boolean takesTurns;
+
   /** Takes the table. The caller must end with {@link #finish} or {@link #fail}. */
   TableWriter(SessionState session, TableName name, CatalogState fresh) {
     this(
@@ -191,6 +193,11 @@ final class TableWriter {
     session.transaction().dependsOnRowsOf(table().id());
   }
 
+  /** Each row gets its defaults and its checks before the next comes, as they share a sequence. */
+  void takeTurns() {
+    takesTurns = true;
+  }
+
   void mayMixDeletes() {
     mixesDeletes = true;
   }
@@ -259,7 +266,7 @@ final class TableWriter {
   private boolean needsFinalRows() {
     return (watch != null || !table().schema().defaults().isEmpty())
         && !overlay.isShared()
-        && (mixesDeletes || overlay.mayHaveChanged(table().id()));
+        && (mixesDeletes || takesTurns || overlay.mayHaveChanged(table().id()));
   }
 
   /** Rows that are too large to look up at once go the way of many, and so do all after them. */
@@ -280,6 +287,10 @@ final class TableWriter {
   }
 
   private void patch(Batch changes, ChangeLayout layout, ChangeLayout.Locator locator) {
+    if (takesTurns && !layout.sequenceCalls(true).isEmpty()) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "in a shared write, an UPSERT of only some columns cannot share a sequence's current number with a default or a check; name every column");
+    }
     if (patches == null) {
       session.transaction().takeLock();
       patches = new PatchWriter(session, committed, layout, stream, layer, this::check);

@@ -47,7 +47,7 @@ public final class Expressions {
   }
 
   /** A condition, over rows of some columns that include those which it reads. */
-  static Expr condition(StoredExpression stored, List<Column> columns) {
+  public static Expr condition(StoredExpression stored, List<Column> columns) {
     List<Expr> read = inputs(stored.columns().values(), columns);
     List<DataType> types = ExprTrees.types(read);
     Expr bound = bound(stored, types, () -> StoredExpressions.condition(stored, types));

@@ -16,6 +16,7 @@ import io.isochron.core.run.Futures;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.Checksums;
 import io.isochron.executor.Query;
+import io.isochron.executor.context.SequenceCall;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.RowCursor;
@@ -67,6 +68,7 @@ public final class Queries {
   private final SessionState session;
   private final Snapshot snapshot;
   private final Parameters parameters;
+  private boolean isOfCursor;
 
   /** For one statement. */
   public Queries(SessionState session, Snapshot snapshot, Parameters parameters) {
@@ -77,6 +79,12 @@ public final class Queries {
 
   public Result.Rows select(CompiledPlan plan) {
     return result(session, plan.columns(), start(plan));
+  }
+
+  /** The same for a cursor, whose rows draw and read numbers only as they are fetched. */
+  public Result.Rows declare(CompiledPlan plan) {
+    isOfCursor = true;
+    return select(plan);
   }
 
   /**
@@ -336,7 +344,9 @@ public final class Queries {
     HistoryHolds.Held history = holdHistory(session, snapshot, plan);
     RowCursor rows;
     try {
-      rows = run(session.settings(), own).start(plan);
+      Run run = run(session.settings(), own);
+      var _ = run.expect(plan.query().sequenceCalls());
+      rows = run.start(plan);
     } catch (RuntimeException e) {
       own.close();
       history.close();
@@ -388,6 +398,11 @@ public final class Queries {
   private Run run(Settings settings, OwnChanges own) {
     boolean uncommitted = session.transaction().makesDelta() && !session.transaction().isExplicit();
     return new Run(session, settings, snapshot, parameters, own) {
+      @Override
+      public boolean takesTurns(List<SequenceCall> calls) {
+        return super.takesTurns(calls) || isOfCursor;
+      }
+
       @Override
       public Vector call(Expr.SessionCall function, Rows arguments) {
         if (uncommitted && function.name().equals(SessionFunction.LAST_COMMIT_DELTA.sqlName())) {

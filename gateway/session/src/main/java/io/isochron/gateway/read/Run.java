@@ -1,13 +1,17 @@
 package io.isochron.gateway.read;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
+import io.isochron.executor.Query;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.context.Peer;
+import io.isochron.executor.context.SequenceCall;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
@@ -31,6 +35,7 @@ public class Run extends SessionContext {
   private final SessionCalls calls;
   private final Answerers answerers = new Answerers();
   private final OwnChanges own;
+  private @Nullable SequenceTurns turns;
   private @Nullable Deadline provesLong;
   private @Nullable List<Peer> peers;
 
@@ -50,12 +55,37 @@ public class Run extends SessionContext {
 
   /** A run like this one, in which the system view of a name has these rows. */
   public Run with(String view, Rows rows) {
-    return new Run(session, settings, snapshot, parameters, own) {
-      @Override
-      public RowCursor systemView(String name, Map<Integer, Vector> wanted) {
-        return name.equals(view) ? RowCursor.of(rows) : super.systemView(name, wanted);
-      }
-    };
+    Run like =
+        new Run(session, settings, snapshot, parameters, own) {
+          @Override
+          public RowCursor systemView(String name, Map<Integer, Vector> wanted) {
+            return name.equals(view) ? RowCursor.of(rows) : super.systemView(name, wanted);
+          }
+        };
+    like.turns = turns;
+    return like;
+  }
+
+  /**
+   * Notes all of the statement's calls of sequences' functions, before its first query starts.
+   * Returns whether its rows must take turns.
+   */
+  public boolean expect(List<SequenceCall> all) {
+    turns = all.isEmpty() ? null : new SequenceTurns(session, all, this::valueOf);
+    return turns != null && turns.areNeeded();
+  }
+
+  private Vector valueOf(Expr constant) {
+    Plan row = new Plan.Values(List.of(constant.type()), List.of(List.of(constant)));
+    try (RowCursor rows = Query.prepare(row).run(this)) {
+      return requireNonNull(rows.next()).column(0);
+    }
+  }
+
+  /** A query that the statement has not told of is taken by itself. */
+  @Override
+  public boolean takesTurns(List<SequenceCall> ofQuery) {
+    return turns == null ? expect(ofQuery) : turns.areNeeded();
   }
 
   /** Starts a plan's query. */
@@ -108,7 +138,11 @@ public class Run extends SessionContext {
 
   @Override
   public Vector call(Expr.SessionCall function, Rows arguments) {
-    return calls.answer(function, arguments);
+    if (turns == null || !SequenceCall.is(function)) {
+      return calls.answer(function, arguments, null);
+    }
+    turns.requireInTurn(function, arguments.count());
+    return calls.answer(function, arguments, turns.sequenceOf(function));
   }
 
   @Override

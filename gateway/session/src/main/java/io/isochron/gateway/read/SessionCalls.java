@@ -8,6 +8,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
@@ -44,6 +45,10 @@ final class SessionCalls {
   private final SessionState session;
   private final Snapshot snapshot;
   private final @Nullable Long previousReadDelta;
+
+  /** As the statement began, since a cursor may be read under another. */
+  private final SearchPath searchPath;
+
   private @Nullable CatalogObjects objects;
   private @Nullable ActivityRows activity;
 
@@ -51,6 +56,7 @@ final class SessionCalls {
     this.session = session;
     this.snapshot = snapshot;
     previousReadDelta = session.lastReadDelta();
+    searchPath = session.searchPath();
   }
 
   /** Made once, so that all of a statement sees the same. */
@@ -60,7 +66,7 @@ final class SessionCalls {
 
   CatalogObjects objects() {
     if (objects == null) {
-      objects = new CatalogObjects(snapshot.state(), snapshot.rights(), session.searchPath());
+      objects = new CatalogObjects(snapshot.state(), snapshot.rights(), searchPath);
     }
     return objects;
   }
@@ -73,10 +79,11 @@ final class SessionCalls {
     return activity;
   }
 
-  Vector answer(Expr.SessionCall call, Rows arguments) {
+  /** The sequence is the one that a call is known to name. */
+  Vector answer(Expr.SessionCall call, Rows arguments, @Nullable Sequence named) {
     VolatileFunction changing = VolatileFunction.named(call.name()).orElse(null);
     if (changing != null) {
-      return new VolatileCalls(session).answer(changing, arguments);
+      return new VolatileCalls(session, named).answer(changing, arguments);
     }
     LockFunction ofLocks = LockFunction.named(call.name()).orElse(null);
     CatalogFunction ofCatalog = CatalogFunction.named(call.name()).orElse(null);

@@ -33,8 +33,12 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the {@link VolatileFunction}s. Thread-safe; those of sequences block. */
-public record VolatileCalls(SessionState session) {
+/**
+ * Answers the {@link VolatileFunction}s. Thread-safe; those of sequences block.
+ *
+ * @param named the sequence that the call's name meant as its statement began, if known
+ */
+public record VolatileCalls(SessionState session, @Nullable Sequence named) {
   private static final SecureRandom UNGUESSABLE = new SecureRandom();
   private static final int UUID_BYTES = 16;
 
@@ -168,7 +172,7 @@ public record VolatileCalls(SessionState session) {
                 .filter(it -> name.equals(VolatileFunction.BY_ID + it.id()))
                 .findAny()
                 .orElseThrow(() -> ReadRules.undefined(name))
-            : sequenceNamed(session, state, name);
+            : stillNamed(state).orElseGet(() -> sequenceNamed(session, state, name));
     Rights rights = session.rights(state);
     if (!rights.has(orElse, sequence.securable())
         && !(needed == Right.USAGE
@@ -177,6 +181,15 @@ public record VolatileCalls(SessionState session) {
       rights.require(needed, sequence.securable());
     }
     return sequence;
+  }
+
+  private Optional<Sequence> stillNamed(CatalogState state) {
+    return Optional.ofNullable(named)
+        .flatMap(
+            then ->
+                Optional.ofNullable(state.sequences().byName().get(then.name()))
+                    .filter(it -> it.id() == then.id())
+                    .or(() -> state.sequences().find(then.id())));
   }
 
   private static boolean mayInsertWith(Sequence sequence, Rights rights) {

@@ -39,6 +39,15 @@ public interface QueryContext {
   /** Answers an {@code Expr.SessionCall} with one value of its type for each row of arguments. */
   Vector call(Expr.SessionCall function, Rows arguments);
 
+  /**
+   * Whether each row must pass all of a query's calls of sequences' functions before the next row
+   * reaches the first, as in PostgreSQL. The operators that make them then take and give one row at
+   * a time. Asked as a query with such calls starts.
+   */
+  default boolean takesTurns(List<SequenceCall> calls) {
+    return false;
+  }
+
   /** A parameter's value, as a vector of one row in the type that the plan gives it. */
   Vector parameter(int index);
 

@@ -56,6 +56,16 @@ public final class Cursors {
     };
   }
 
+  /** The same rows, each as a batch of its own. */
+  public static RowCursor singly(RowCursor input) {
+    return inTurn(
+            () -> {
+              Rows rows = input.next();
+              return rows == null ? null : RowCursor.of(rows, 1);
+            })
+        .onClose(input::close);
+  }
+
   /** Each of these open streams in turn. Closing the result closes them all. */
   public static RowCursor concat(List<RowCursor> parts) {
     if (parts.size() == 1) {

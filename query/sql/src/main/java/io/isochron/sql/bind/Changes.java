@@ -258,11 +258,13 @@ public final class Changes {
     List<Expr> values = zip(query.values(), columns, Constants::assign);
     binding.parameters().learn(values);
     List<Integer> places = counted(columns, List.of(values));
-    List<Column> counted = pick(columns, places);
-    SharedNumbers numbers = new SharedNumbers(table.schema(), assignments, binding);
-    List<Column> computed = isInsert() ? numbers.columnsOfQuery(counted) : counted;
+    // A row's own calls come before those of its defaults, whatever the order of the columns.
+    Relation given = query.withValues(pick(values, places));
     return inserting(
-        computed, numbers.rows(computed, counted, query.withValues(pick(values, places))));
+        pick(columns, places),
+        text.hasConflict() || text.hasReturning()
+            ? binding.workspace().materialize(given, VolatileFunction::isCalledBy)
+            : given);
   }
 
   /** An UPSERT's defaults are computed only once its rows are known to be new. */

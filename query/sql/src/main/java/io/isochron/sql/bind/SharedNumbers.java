@@ -4,19 +4,18 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import io.isochron.executor.plan.Expr;
 import io.isochron.sql.VolatileFunction;
-import io.isochron.sql.logical.Relation;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Puts an INSERT's defaults beside its own values, where one may read the number that another draws
- * for the same row. The writer would else compute them after a whole batch of those values.
+ * Puts an INSERT's defaults among its VALUES, where one may read the number that another draws for
+ * the same row. The writer would else compute them after all of that row's values.
  */
 final class SharedNumbers {
   private final Schema schema;
   private final Assignments assignments;
-  private final Binding binding;
+
   private final boolean draws;
   private final boolean reads;
 
@@ -24,7 +23,7 @@ final class SharedNumbers {
   SharedNumbers(Schema schema, Assignments assignments, Binding binding) {
     this.schema = schema;
     this.assignments = assignments;
-    this.binding = binding;
+
     draws = binding.callsAny(VolatileFunction.DRAWING);
     reads = binding.callsAny(VolatileFunction.READING);
   }
@@ -47,15 +46,6 @@ final class SharedNumbers {
         : counted;
   }
 
-  /** The columns to compute for each row of a query: its own, and then any defaults. */
-  List<Column> columnsOfQuery(List<Column> counted) {
-    return draws && defaultsCall(VolatileFunction.READING)
-        ? Stream.concat(counted.stream(), schema.columns().stream().filter(this::usesNumbers))
-            .distinct()
-            .toList()
-        : counted;
-  }
-
   /** A row of the counted columns, as one of those that are to be computed. */
   List<Expr> row(List<Column> columns, List<Column> counted, List<Expr> given) {
     return columns.equals(counted)
@@ -69,19 +59,6 @@ final class SharedNumbers {
             .toList();
   }
 
-  /**
-   * The same for a query's rows. They keep their order of calls, however they are arranged later.
-   */
-  Relation rows(List<Column> columns, List<Column> counted, Relation given) {
-    return columns.equals(counted)
-        ? given
-        : binding
-            .workspace()
-            .materialize(
-                given.withValues(row(columns, counted, given.values())),
-                VolatileFunction::isCalledBy);
-  }
-
   private boolean defaultsCall(Set<VolatileFunction> functions) {
     return schema.defaults().values().stream()
         .anyMatch(it -> VolatileFunction.mayBeCalledBy(functions, it));
@@ -89,9 +66,6 @@ final class SharedNumbers {
 
   private boolean usesNumbers(Column column) {
     return Stream.ofNullable(schema.defaults().get(column.id()))
-        .anyMatch(
-            it ->
-                VolatileFunction.mayBeCalledBy(VolatileFunction.DRAWING, it)
-                    || VolatileFunction.mayBeCalledBy(VolatileFunction.READING, it));
+        .anyMatch(it -> VolatileFunction.mayUseSequence(it.expression()));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.SequenceCalls;
 import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
@@ -13,9 +14,9 @@ import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.SortKey;
 import io.isochron.executor.plan.Types;
 import io.isochron.executor.plan.WindowCall;
-import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Nodes;
+import io.isochron.sql.logical.Volatility;
 import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +24,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
@@ -36,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 /** The window functions of one SELECT, gathered by the order in which they need its rows. */
 final class Windows {
   private record Ordering(List<Expr> partition, List<SortKey> order) {}
+
+  private static final Set<String> OF_OTHER_ROWS =
+      Set.of("lag", "lead", "first_value", "last_value", "nth_value");
 
   private final QueryBinder queries;
   private final Syntax syntax;
@@ -72,9 +78,48 @@ final class Windows {
     WindowCall call =
         Functions.window(name, arguments, filter, frame(window, ordering.order(), binder));
     queries.binding.parameters().learn(Nodes.operands(call).toList());
+    return call instanceof WindowCall.Positional positional
+            && OF_OTHER_ROWS.contains(name)
+            && Volatility.affects(positional.arguments())
+        ? computedLast(ordering, positional)
+        : column(ordering, call);
+  }
+
+  private Expr column(Ordering ordering, WindowCall call) {
     return calls
         .computeIfAbsent(ordering, _ -> new LinkedHashMap<>())
         .computeIfAbsent(call, it -> queries.workspace.newColumn(it.type()));
+  }
+
+  /**
+   * Such a function computes its value anew for each row that asks, from the columns of the row
+   * that it picks, and its default only where it finds none.
+   */
+  private Expr computedLast(Ordering ordering, WindowCall.Positional call) {
+    List<Expr> arguments = call.arguments();
+    List<Expr> offset = arguments.subList(1, Math.min(2, arguments.size()));
+    if (Volatility.affects(offset)) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "a volatile function in the offset of %s() is not supported".formatted(call.name()));
+    }
+    boolean hasDefault = arguments.size() == 3;
+    BiFunction<Expr, List<Expr>, Expr> picked =
+        (value, otherwise) ->
+            column(
+                ordering,
+                Functions.window(
+                    call.name(),
+                    Stream.of(List.of(value), offset, otherwise).flatMap(List::stream).toList(),
+                    Expr.Literal.TRUE,
+                    call.frame()));
+    Expr finds =
+        picked.apply(Expr.Literal.TRUE, hasDefault ? List.of(Expr.Literal.FALSE) : List.of());
+    Expr value = ExprTrees.mapInputs(arguments.getFirst(), it -> picked.apply(it, List.of()));
+    Expr none = new Expr.Literal(call.type(), null);
+    return hasDefault
+        ? new Expr.Case(
+            List.of(new Expr.IsNull(finds), finds), List.of(none, value), arguments.getLast())
+        : new Expr.Case(List.of(finds), List.of(value), none);
   }
 
   /** The values by which the windows part and sort their rows. */
@@ -104,12 +149,7 @@ final class Windows {
   }
 
   private static boolean drawsNumbers(WindowCall call) {
-    return Nodes.operands(call)
-        .flatMap(ExprTrees::walk)
-        .anyMatch(
-            it ->
-                it instanceof Expr.SessionCall each
-                    && each.name().equals(VolatileFunction.NEXTVAL.sqlName()));
+    return !SequenceCalls.in(Nodes.operands(call).toList()).isEmpty();
   }
 
   /** Everything that the windows evaluate over their input. */
