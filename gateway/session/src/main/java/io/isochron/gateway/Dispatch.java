@@ -11,6 +11,7 @@ import io.isochron.gateway.change.Granting;
 import io.isochron.gateway.change.IndexDefinitions;
 import io.isochron.gateway.change.LoneChange;
 import io.isochron.gateway.change.MaterializedViewDefinitions;
+import io.isochron.gateway.change.NamingStrings;
 import io.isochron.gateway.change.SchemaDefinitions;
 import io.isochron.gateway.change.SequenceDefinitions;
 import io.isochron.gateway.change.TablesFromQueries;
@@ -156,7 +157,8 @@ final class Dispatch {
               () ->
                   TablesFromQueries.create(
                       session, create, planning.plan(create.query(), snapshot), parameters, plans));
-      case Statement.DropTable drop -> define(last, () -> Definitions.drop(session, drop));
+      case Statement.DropTable drop ->
+          drop(last, drop.cascade(), () -> Definitions.drop(session, drop));
       case Statement.AlterTable alter -> writing(() -> Alterations.run(session, alter, last));
       case Statement.CreateView create ->
           define(last, () -> ViewDefinitions.create(session, create));
@@ -164,10 +166,12 @@ final class Dispatch {
           define(last, () -> MaterializedViewDefinitions.create(session, create));
       case Statement.RefreshView refresh ->
           blocking(() -> MaterializedViewDefinitions.refresh(session, refresh));
-      case Statement.DropView drop -> define(last, () -> ViewDefinitions.drop(session, drop));
+      case Statement.DropView drop ->
+          drop(last, drop.cascade(), () -> ViewDefinitions.drop(session, drop));
       case Statement.CreateSchema it -> define(last, () -> SchemaDefinitions.create(session, it));
       case Statement.SetSchemaOwner it -> define(last, () -> SchemaDefinitions.give(session, it));
-      case Statement.DropSchemas it -> define(last, () -> SchemaDefinitions.drop(session, it));
+      case Statement.DropSchemas it ->
+          drop(last, it.cascade(), () -> SchemaDefinitions.drop(session, it));
       case Statement.CreateTag create -> define(last, () -> Tags.create(session, create));
       case Statement.CreateIndex create ->
           define(last, () -> IndexDefinitions.create(session, create));
@@ -180,7 +184,8 @@ final class Dispatch {
       case Statement.SetConstraints set -> blocking(() -> Checks.setModes(session, set, inBlock));
       case Statement.RenameIndex rename ->
           define(last, () -> IndexDefinitions.rename(session, rename));
-      case Statement.DropIndexes drop -> define(last, () -> IndexDefinitions.drop(session, drop));
+      case Statement.DropIndexes drop ->
+          drop(last, drop.cascade(), () -> IndexDefinitions.drop(session, drop));
       case Statement.DropTag drop -> define(last, () -> Tags.drop(session, drop));
       case Statement.OfConsumers(var it) ->
           blocking(() -> ConsumerCommands.run(session, it, inBlock));
@@ -272,6 +277,11 @@ final class Dispatch {
   private CompletableFuture<Result> define(boolean last, Supplier<Result> statement) {
     OwnDefinitions definitions = session.definitions();
     return writing(() -> last ? definitions.runLast(statement) : definitions.run(statement, false));
+  }
+
+  private CompletableFuture<Result> drop(
+      boolean last, boolean cascade, Supplier<Result> statement) {
+    return define(last, () -> NamingStrings.dropping(session, cascade, statement));
   }
 
   /** Runs a part of a write. */

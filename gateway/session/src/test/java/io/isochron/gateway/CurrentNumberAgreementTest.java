@@ -128,7 +128,7 @@ class CurrentNumberAgreementTest extends GatewayTest {
     StringBuilder seen = new StringBuilder();
     try {
       sql.run("BEGIN");
-      for (String each : statements.split("; ")) {
+      for (String each : statements.split("; ", -1)) {
         seen.append(sql.run(each)).append('|');
       }
       return seen

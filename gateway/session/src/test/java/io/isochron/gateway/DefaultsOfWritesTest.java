@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows get the defaults that they would if the write's changes were made one after another. */
 class DefaultsOfWritesTest extends GatewayTest {
@@ -210,17 +209,11 @@ class DefaultsOfWritesTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the sequences of its calls are kept by id",
-      withExceptions = SQLException.class)
   void anyOtherStringInADefaultKeepsItsRelation() throws SQLException {
     insertAfterRename("TEXT DEFAULT '#_s'::regclass");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the catalog follows no sequence of a check",
-      withExceptions = SQLException.class)
   void soDoesOneInACheck() throws SQLException {
     insertAfterRename("INT CHECK (v <= currval('#_s'))");
   }

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view that is made from another's {@code pg_get_viewdef} is the same view. */
 class ViewTextTest extends GatewayTest {
@@ -183,9 +182,6 @@ class ViewTextTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an index has no id for a view to keep",
-      withExceptions = SQLException.class)
   void aStringKeepsItsIndexAcrossARename() throws SQLException {
     one.run("CREATE INDEX #_i ON # (n); CREATE VIEW #_v AS SELECT '#_i'::regclass::text");
     one.run("ALTER INDEX #_i RENAME TO #_j");

@@ -133,6 +133,7 @@ public final class Alterations {
         HeldTable held = HeldTable.take(session, table);
         IndexDefinitions.requireFree(held.state(), held.beside(name));
         held.rename(held.beside(name));
+        NamingStrings.follow(session, table.name(), held.beside(name));
       }
       case Alteration.SetType _ ->
           Retyping.setTypes(

@@ -27,6 +27,7 @@ import io.isochron.gateway.read.VolatileCalls;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.bind.StoredExpressions;
+import io.isochron.sql.lex.RelationStrings;
 import io.isochron.sql.statement.ColumnDefinition;
 import io.isochron.sql.statement.ConstraintAlteration;
 import io.isochron.sql.statement.DefaultDefinition;
@@ -69,7 +70,10 @@ final class ColumnDefaults {
             : StoredExpressions.value(stored, new Column(0, column.name(), kept, false, null));
     if (!isConstant(value) || rounds(session, exact)) {
       return new ConstraintChange.SetDefault(
-          column.name(), null, new ComputedDefault(stored, ComputedDefault.Identity.NONE));
+          column.name(),
+          null,
+          new ComputedDefault(
+              NamingStrings.qualified(session, state, stored), ComputedDefault.Identity.NONE));
     }
     String constant = Violations.text(kept, Expressions.compute(session, exact, 1), ZoneOffset.UTC);
     return new ConstraintChange.SetDefault(column.name(), constant, null);
@@ -147,6 +151,10 @@ final class ColumnDefaults {
       HeldTable held, String name, DefaultDefinition given, ConstraintChange.SetDefault defined) {
     if (given instanceof DefaultDefinition.Numbered) {
       set(held, name, given);
+    } else if (given instanceof DefaultDefinition.Expression(Source source)
+        && defined.computed() != null
+        && RelationStrings.mayBeIn(source.text())) {
+      set(held, name, given); // It may name its own table, or the sequence of an earlier column.
     } else if (defined.computed() != null) {
       held.change(defined);
     }
@@ -160,7 +168,11 @@ final class ColumnDefaults {
       if (old != null && old.isIdentity()) {
         throw SqlState.SYNTAX_ERROR.error(subject + " is an identity column");
       }
-      held.change(define(held.session(), held.state(), column, given));
+      ConstraintChange.SetDefault defined = define(held.session(), held.state(), column, given);
+      if (given instanceof DefaultDefinition.Expression(Source source)) {
+        ViewStrings.requireNamed(source.text(), held.state(), held.session());
+      }
+      held.change(defined);
     } else if (!column.notNull()) {
       throw SqlState.UNAVAILABLE.error(
           subject + " must be declared NOT NULL before identity can be added");

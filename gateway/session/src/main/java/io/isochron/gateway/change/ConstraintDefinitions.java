@@ -20,6 +20,7 @@ import io.isochron.executor.plan.Types;
 import io.isochron.gateway.constraint.Expressions;
 import io.isochron.gateway.constraint.Validation;
 import io.isochron.gateway.constraint.Violations;
+import io.isochron.gateway.read.ViewStrings;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.bind.StoredExpressions;
 import io.isochron.sql.lex.TypeNames;
@@ -180,6 +181,7 @@ final class ConstraintDefinitions {
             : new ConstraintDefinition.Unique(
                 name, columns, null, index.nullsDistinct(), false, index.timing()));
     held.change(new ConstraintChange.Drop(aside, false));
+    NamingStrings.follow(session, held.beside(index.name()), held.beside(name));
   }
 
   private Constraint foreignKey(ConstraintDefinition.ForeignKey given) {
@@ -250,6 +252,7 @@ final class ConstraintDefinitions {
             ? new ConstraintChange.Add(
                 new Constraint.PrimaryKey(freeForIndex(to), held.schema().keyIds()))
             : new ConstraintChange.Rename(from, freeForIndex(to)));
+    NamingStrings.follow(session, held.beside(from), held.beside(to));
   }
 
   private boolean isKey(String name) {
@@ -287,12 +290,15 @@ final class ConstraintDefinitions {
   }
 
   private StoredExpression condition(Source source) {
-    return StoredExpressions.defineCondition(
-        source,
-        held.bareName(),
-        held.schema(),
-        session.settings().zone(),
-        session.searchPath().types(held.state()));
+    StoredExpression written =
+        StoredExpressions.defineCondition(
+            source,
+            held.bareName(),
+            held.schema(),
+            session.settings().zone(),
+            session.searchPath().types(held.state()));
+    ViewStrings.requireNamed(source.text(), held.state(), session);
+    return NamingStrings.qualified(session, held.state(), written);
   }
 
   private static List<Integer> ids(Table table, List<String> names) {

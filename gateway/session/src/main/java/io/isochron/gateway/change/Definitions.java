@@ -16,7 +16,6 @@ import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
-import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.Schema;
 import io.isochron.gateway.read.HiddenKeys;
@@ -26,7 +25,6 @@ import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
-import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.statement.ColumnDefinition;
@@ -98,13 +96,7 @@ public final class Definitions {
     HeldTable held = new HeldTable(session, name);
     computed.forEach(
         (given, defined) ->
-            ColumnDefaults.complete(
-                held,
-                given.name(),
-                given.byDefault(),
-                readsNumber(defined)
-                    ? ColumnDefaults.define(session, held.state(), given)
-                    : defined));
+            ColumnDefaults.complete(held, given.name(), given.byDefault(), defined));
     if (statement.key() != null && held.bareName().equals(statement.key().name())) {
       IndexDefinitions.requireFree(held.state(), name); // The table has taken it by now.
     }
@@ -112,12 +104,6 @@ public final class Definitions {
     models.copyRestTo(name);
     TemporaryTables.noteCreated(session, name, statement.onCommit());
     return new Result.Completed(tag);
-  }
-
-  /** Such a default may name the sequence of an earlier serial column, which exists only by now. */
-  private static boolean readsNumber(ConstraintChange.SetDefault defined) {
-    ComputedDefault computed = defined.computed();
-    return computed != null && VolatileFunction.mayBeCalledBy(VolatileFunction.READING, computed);
   }
 
   public static Result drop(SessionState session, Statement.DropTable statement) {

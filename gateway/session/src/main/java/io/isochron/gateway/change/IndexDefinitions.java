@@ -14,6 +14,7 @@ import io.isochron.core.run.Backoff;
 import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.StoredExpression;
 import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.read.ViewStrings;
 import io.isochron.gateway.session.RelationNames;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
@@ -119,6 +120,7 @@ public final class IndexDefinitions {
               List.of(
                   new Command.DropIndexes(List.of(name)),
                   new Command.CreateIndex(table.id(), to, columns, index.where())));
+      NamingStrings.follow(session, name, to);
     }
     session
         .definitions()
@@ -165,7 +167,7 @@ public final class IndexDefinitions {
   }
 
   static boolean isTaken(CatalogState state, String name) {
-    return state.hasRelation(name) || keyedBy(state, name).isPresent();
+    return ViewStrings.exists(state, name);
   }
 
   static void requireFree(CatalogState state, String name) {

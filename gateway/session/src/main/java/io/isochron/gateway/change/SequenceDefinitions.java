@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * CREATE, ALTER and DROP SEQUENCE, and the sequences of serial and identity columns. They block.
  */
 public final class SequenceDefinitions {
+  /** The default of a serial or an identity column, which keeps its sequence by id. */
+  static final String DRAW = "nextval('s'::regclass)";
+
   private SequenceDefinitions() {}
 
   public static Result run(SessionState session, SequenceStatement statement) {
@@ -81,6 +84,7 @@ public final class SequenceDefinitions {
                     .toList();
             if (!stored.isEmpty()) {
               Definitions.submit(session, new Command.DropSequences(stored, cascade));
+              NamingStrings.afterDrop(session, state, cascade);
             }
             yield "DROP SEQUENCE";
           }
@@ -111,6 +115,7 @@ public final class SequenceDefinitions {
     }
     Long next = restart == null ? null : restart.orElse(options.start());
     Definitions.submit(session, new Command.AlterSequence(old, name, options, owner, next));
+    NamingStrings.follow(session, old.name(), name);
   }
 
   private static boolean isIdentity(CatalogState state, Sequence.Owner owner, Sequence sequence) {
@@ -137,8 +142,7 @@ public final class SequenceDefinitions {
             options(given.sequence(), column.type(), null),
             new Sequence.Owner(held.table().id(), column.id())));
     int id = requireNonNull(held.state().sequences().byName().get(stored)).id();
-    StoredExpression next =
-        new StoredExpression("nextval('s'::regclass)", "UTC", Map.of(), Map.of("s", id));
+    StoredExpression next = new StoredExpression(DRAW, "UTC", Map.of(), Map.of("s", id));
     return new ComputedDefault(next, given.identity());
   }
 

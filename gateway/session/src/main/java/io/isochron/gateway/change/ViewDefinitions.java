@@ -16,7 +16,6 @@ import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.read.ViewStrings;
 import io.isochron.gateway.session.SessionState;
-import io.isochron.gateway.settings.Setting;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.Planned;
 import io.isochron.sql.Planner;
@@ -121,10 +120,7 @@ public final class ViewDefinitions {
                 types.add(relation.name());
               }
             });
-    // A dump turns this off. An earlier release's may have a view before its sequence.
-    if (session.settings().get(Setting.CHECK_FUNCTION_BODIES).equals("on")) {
-      ViewStrings.requireSequences(statement.query().source().text(), snapshot.state(), session);
-    }
+    ViewStrings.requireNamed(statement.query().source().text(), snapshot.state(), session);
     Map<String, Integer> sequences = sequencesRead(query, snapshot.state());
     ViewStrings.note(
         statement.query().source().text(),

@@ -287,9 +287,7 @@ public final class CatalogObjects {
 
   /** The same, always with its schema. */
   String qualifiedName(String stored) {
-    return Statement.identifier(access.schemaOf(stored))
-        + "."
-        + Statement.identifier(access.bareName(stored));
+    return ViewStrings.stringFor(state, stored);
   }
 
   /** Their oids, by name. */

@@ -51,7 +51,7 @@ public record DefinitionTexts(CatalogObjects objects) {
     return renamed(StoredExpressions.withOffsets(stored, table.schema()), table);
   }
 
-  /** With today's names of its columns and sequences. */
+  /** With today's names of its columns and relations. */
   public String renamed(StoredExpression stored, Table table) {
     Map<String, String> renamed = new HashMap<>();
     stored.columns().forEach((name, id) -> renamed.put(name, table.schema().column(id).name()));
@@ -65,9 +65,16 @@ public record DefinitionTexts(CatalogObjects objects) {
                 Optional.ofNullable(renamed.get(name.text()))
                     .filter(_ -> isColumn.test(name.start()))
                     .map(Statement::identifier));
+    StoredExpression onPath =
+        StoredExpressions.withNames(
+            new StoredExpression(text, stored.zone(), Map.of(), stored.sequences()),
+            string ->
+                ViewStrings.nameIn(string)
+                    .filter(it -> it.schema() != null)
+                    .map(it -> objects.sqlName(requireNonNull(it.schema()), it.name())));
     return Renaming.ofSequences(
         Renaming.ofTypes(
-            text,
+            onPath.text(),
             path ->
                 Optional.ofNullable(stored.types().get(String.join(".", path)))
                     .map(new CatalogTypes(objects)::sqlName)),

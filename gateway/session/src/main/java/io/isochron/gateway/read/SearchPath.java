@@ -98,7 +98,7 @@ public record SearchPath(
   }
 
   /** Whether a stored name is that of a temporary thing of another session. */
-  boolean isForeign(String stored) {
+  public boolean isForeign(String stored) {
     return Namespace.isTemporary(stored) && !temporary.holds(stored);
   }
 

@@ -62,9 +62,11 @@ final class SequenceTurns {
     Map<Expr, Optional<String>> ids = new HashMap<>();
     Function<SequenceCall, Optional<String>> idOf =
         it -> nameOf(it.call()).flatMap(name -> ids.computeIfAbsent(name, _ -> find(name, values)));
-    calls.stream()
-        .filter(it -> nameOf(it.call()).filter(Expr.Literal.class::isInstance).isPresent())
-        .forEach(idOf::apply);
+    for (SequenceCall each : calls) {
+      if (each.call().arguments().getFirst() instanceof Expr.Literal) {
+        var _ = idOf.apply(each);
+      }
+    }
     if (calls.stream().map(it -> it.call().name()).distinct().count() < 2) {
       return;
     }

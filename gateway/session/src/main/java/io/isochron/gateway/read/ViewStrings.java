@@ -10,7 +10,9 @@ import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
+import io.isochron.gateway.session.RelationNames;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.settings.Setting;
 import io.isochron.sql.lex.RelationStrings;
 import io.isochron.sql.lex.Renaming;
 import io.isochron.sql.lex.Token;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The strings in a view's query that name relations, such as the argument of {@code nextval}. */
 public final class ViewStrings {
@@ -43,12 +46,12 @@ public final class ViewStrings {
               nameIn(string)
                   .ifPresent(
                       name -> {
-                        String stored = path.find(state, name);
+                        String stored = path.find(state, name, it -> exists(state, it));
                         state.table(stored, state.lastDelta()).ifPresent(tables);
                         Sequence sequence = state.sequences().byName().get(stored);
                         if (sequence != null && Format.written() >= 4) {
                           sequences.put(string, sequence.id());
-                        } else if (name.schema() == null && state.hasRelation(stored)) {
+                        } else if (name.schema() == null && exists(state, stored)) {
                           homes.accept(name.name(), state.access().schemaOf(stored));
                         }
                       });
@@ -56,15 +59,47 @@ public final class ViewStrings {
             });
   }
 
-  /** Refuses a query that gives a sequence's function a name which means no sequence. */
-  public static void requireSequences(String query, CatalogState state, SessionState session) {
-    for (Token string : RelationStrings.in(query).ofSequences()) {
+  /** Whether a stored name is one that {@code regclass} knows. */
+  public static boolean exists(CatalogState state, String stored) {
+    return state.hasRelation(stored) || new RelationNames(state).keyedBy(stored).isPresent();
+  }
+
+  /**
+   * Refuses a new definition with a string that names nothing, or no sequence where it must. A dump
+   * turns this off, since it may have a definition ahead of what its strings name.
+   */
+  public static void requireNamed(String text, CatalogState state, SessionState session) {
+    if (!RelationStrings.mayBeIn(text)
+        || !session.settings().get(Setting.CHECK_FUNCTION_BODIES).equals("on")) {
+      return;
+    }
+    RelationStrings strings = RelationStrings.in(text);
+    for (Token string : strings.all()) {
+      if (nameIn(string.text()).isPresent()
+          && find(string.text(), state, session.searchPath()).isEmpty()) {
+        throw ReadRules.undefined(string.text());
+      }
+    }
+    for (Token string : strings.ofSequences()) {
       nameIn(string.text())
           .ifPresent(
               name -> {
                 Sequence _ = VolatileCalls.sequenceNamed(session, state, name);
               });
     }
+  }
+
+  /** The stored name of what a string means on a path. */
+  public static Optional<String> find(String string, CatalogState state, SearchPath path) {
+    Predicate<String> exists = it -> exists(state, it);
+    return nameIn(string).map(it -> path.find(state, it, exists)).filter(exists);
+  }
+
+  /** The string that means a stored name on any path. */
+  public static String stringFor(CatalogState state, String stored) {
+    return Statement.identifier(state.access().schemaOf(stored))
+        + "."
+        + Statement.identifier(state.access().bareName(stored));
   }
 
   public static boolean namesSequence(String string, CatalogState state, SearchPath path) {
@@ -74,7 +109,7 @@ public final class ViewStrings {
   }
 
   /** A view's query, with strings that mean on any path what they did to its writer. */
-  static String queryOf(View view, CatalogState state) {
+  public static String queryOf(View view, CatalogState state) {
     if (view.homes().isEmpty()
         && view.sequences().isEmpty()
         && view.tables().keySet().stream().allMatch(it -> renamed(view, it, state).isEmpty())) {
@@ -114,7 +149,7 @@ public final class ViewStrings {
   }
 
   /** Nothing for a built-in relation, or for a string that is no name, such as an oid. */
-  private static Optional<TableName> nameIn(String string) {
+  public static Optional<TableName> nameIn(String string) {
     try {
       return Optional.of(VolatileCalls.nameIn(string)).filter(it -> BuiltIns.find(it) == null);
     } catch (IsochronException _) {

@@ -23,8 +23,9 @@ import java.util.Optional;
  *
  * @param latest the tables among the objects, whatever delta and rights the session has
  */
-record ViewText(CatalogObjects objects, Snapshot latest, View view) implements Restatement.Naming {
-  static String of(View view, SessionState session, CatalogObjects objects) {
+public record ViewText(CatalogObjects objects, Snapshot latest, View view)
+    implements Restatement.Naming {
+  public static String of(View view, SessionState session, CatalogObjects objects) {
     Snapshot latest =
         new Snapshot(session, Parameters.NONE).knowing(objects.state()).ignoringRights().atLatest();
     ViewText text = new ViewText(objects, latest, view);

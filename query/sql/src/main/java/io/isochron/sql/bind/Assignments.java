@@ -86,7 +86,8 @@ final class Assignments {
     try {
       return token != null && token.is("default")
           ? defaultOf(column)
-          : Constants.assign(binder.bind(value), column);
+          : Constants.assign(
+              ObjectIds.assigned(binder.bind(value), value, syntax, column.type()), column);
     } catch (IsochronException e) {
       throw syntax.locate(e, value);
     }

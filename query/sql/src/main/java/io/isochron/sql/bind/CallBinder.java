@@ -123,7 +123,8 @@ final class CallBinder {
       throw SqlState.WRONG_OBJECT_TYPE.error(
           "DISTINCT or FILTER specified, but " + name + " is not an aggregate function");
     }
-    return scalar(name, binder.bindAll(trimmed(arguments)));
+    List<SqlNode> given = trimmed(arguments);
+    return scalar(name, ObjectIds.operands(name, binder.bindAll(given), given, syntax));
   }
 
   private Expr aggregate(

@@ -221,7 +221,8 @@ final class ExprBinder {
             case "=", "<>", "<", "<=", ">", ">=" -> new Predicates(this).compare(name, call);
             case Syntax.COLLATE -> bind(operands.getFirst());
             case "from" -> throw syntax.syntaxError(call);
-            default -> Functions.call(name, bindAll(operands));
+            default ->
+                Functions.call(name, ObjectIds.operands(name, bindAll(operands), operands, syntax));
           };
       default -> new Predicates(this).bind(call);
     };

@@ -12,6 +12,8 @@ import io.isochron.sql.CatalogFunction;
 import io.isochron.sql.lex.TypeNames;
 import io.isochron.sql.syntax.Syntax;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * an expression, and becomes its name when it is selected or cast to text.
  */
 final class ObjectIds {
+  private static final Set<String> JOINING = Set.of("||", "concat", "concat_ws", "format");
+
   private ObjectIds() {}
 
   /** A cast to one of those types, or to {@code regproc}, whose values are just names here. */
@@ -55,6 +59,36 @@ final class ObjectIds {
     return type == null || type.equals("regproc")
         ? value
         : new Expr.SessionCall(type + "out", List.of(value), DataType.TEXT);
+  }
+
+  /** The value of a node that is assigned to a column of a type. */
+  static Expr assigned(Expr value, SqlNode node, Syntax syntax, DataType type) {
+    if (!Types.isText(type.kind())) {
+      return value;
+    } else if (!ExprBinder.isCast(node) && mayGiveOne(value)) {
+      throw syntax.unsupported("a choice among regclass values as text (cast each to text)", node);
+    }
+    return shown(value, node, syntax);
+  }
+
+  private static boolean mayGiveOne(Expr value) {
+    return switch (value) {
+      case Expr.Case(_, List<Expr> results, Expr otherwise) ->
+          mayGiveOne(otherwise) || results.stream().anyMatch(ObjectIds::mayGiveOne);
+      case Expr.Coalesce(List<Expr> all) -> all.stream().anyMatch(ObjectIds::mayGiveOne);
+      case Expr.SessionCall call -> call.name().equals(CatalogFunction.REGCLASSIN.sqlName());
+      default -> false;
+    };
+  }
+
+  /** The operands of a function or an operator, as names if it joins them into a text. */
+  static List<Expr> operands(
+      String function, List<Expr> values, List<SqlNode> nodes, Syntax syntax) {
+    return JOINING.contains(function) && values.stream().noneMatch(it -> it.type().isArray())
+        ? IntStream.range(0, values.size())
+            .mapToObj(i -> shown(values.get(i), nodes.get(i), syntax))
+            .toList()
+        : values;
   }
 
   /** The arguments of a function, some of which may be given as a name or as an oid. */

@@ -103,7 +103,7 @@ final class PlainRows {
           case NUMBER, STRING, PARAMETER -> true;
           default -> token.isAny(WORDS);
         };
-    if (!isValue) {
+    if (!isValue || tokens.at("::") && tokens.peek(1).isAny(TypeNames.OBJECT_IDS)) {
       return null;
     }
     Expr value = Constants.of(token, binding);

@@ -14,6 +14,7 @@ import io.isochron.executor.plan.Exprs;
 import io.isochron.sql.Tables;
 import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.lex.RelationStrings;
+import io.isochron.sql.lex.Renaming;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.lex.UserTypes;
@@ -22,6 +23,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -141,8 +143,36 @@ public final class StoredExpressions {
                 .filter(it -> stored.sequences().containsKey(it.text()))
                 .toList(),
             it -> "'" + VolatileFunction.BY_ID + stored.sequences().get(it.text()) + "'");
+    ExprBinder binder = binder(text, rows(List.of(), binding), "DEFAULT expressions", binding);
+    SqlNode node = expressionOf(binder);
     return Constants.assign(
-        bind(text, rows(List.of(), binding), "DEFAULT expressions", binding), column);
+        ObjectIds.assigned(binder.bind(node), node, binder.queries.syntax, column.type()), column);
+  }
+
+  /** The strings that name relations, less those whose sequences it keeps by id. */
+  public static List<Token> namesIn(StoredExpression stored) {
+    if (!RelationStrings.mayBeIn(stored.text())) {
+      return List.of();
+    }
+    RelationStrings strings = RelationStrings.in(stored.text());
+    List<Token> ofCalls = strings.ofDefault();
+    return strings.all().stream()
+        .filter(it -> !ofCalls.contains(it) || !stored.sequences().containsKey(it.text()))
+        .toList();
+  }
+
+  /** The same expression, with other contents in some of its {@link #namesIn}. */
+  public static StoredExpression withNames(
+      StoredExpression stored, Function<String, Optional<String>> names) {
+    List<Token> strings = namesIn(stored);
+    return strings.isEmpty()
+        ? stored
+        : new StoredExpression(
+            Renaming.ofRegclasses(stored.text(), strings, names),
+            stored.zone(),
+            stored.columns(),
+            stored.sequences(),
+            stored.types());
   }
 
   /** A condition whose text means the same in any time zone. */
@@ -200,11 +230,19 @@ public final class StoredExpressions {
   }
 
   private static Expr bind(String text, FromBinder.From rows, String clause, Binding binding) {
+    ExprBinder binder = binder(text, rows, clause, binding);
+    return binder.bind(expressionOf(binder));
+  }
+
+  private static ExprBinder binder(
+      String text, FromBinder.From rows, String clause, Binding binding) {
     QueryBinder queries =
         new QueryBinder(binding, binding.parse(new Source(OPENING + text + ")", 0).tokens()));
-    SqlNode expression = ((SqlSelect) queries.syntax.root()).getSelectList().getFirst();
-    return new ExprBinder(queries, Scope.EMPTY.inner(rows.ranges(), rows.columns()), clause)
-        .bind(expression);
+    return new ExprBinder(queries, Scope.EMPTY.inner(rows.ranges(), rows.columns()), clause);
+  }
+
+  private static SqlNode expressionOf(ExprBinder binder) {
+    return ((SqlSelect) binder.queries.syntax.root()).getSelectList().getFirst();
   }
 
   private static void requirePlain(Source source, String place) {

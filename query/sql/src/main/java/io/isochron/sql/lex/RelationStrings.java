@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -36,8 +37,14 @@ public final class RelationStrings {
     return it;
   }
 
-  Set<Token> all() {
+  public Set<Token> all() {
     return found.keySet();
+  }
+
+  /** False only for a text that has none. It takes far less time than finding them. */
+  public static boolean mayBeIn(String text) {
+    String lower = text.toLowerCase(Locale.ROOT);
+    return lower.contains("regclass") || OF_SEQUENCES.stream().anyMatch(lower::contains);
   }
 
   /** Those that name the sequence of a call. */

@@ -37,7 +37,8 @@ public final class Renaming {
     return ofRegclasses(text, RelationStrings.in(text).all(), relation);
   }
 
-  private static String ofRegclasses(
+  /** The same for only some of them. */
+  public static String ofRegclasses(
       String text, Collection<Token> names, Function<String, Optional<String>> relation) {
     Renaming it = new Renaming(text);
     while (!it.tokens.atEnd()) {

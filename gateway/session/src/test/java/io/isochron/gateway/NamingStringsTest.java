@@ -1,0 +1,119 @@
+package io.isochron.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.core.error.SqlState;
+import io.isochron.testkit.postgres.PostgresServer;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+
+/** A {@code regclass} string in a definition keeps its relation, as in a real PostgreSQL. */
+class NamingStringsTest extends GatewayTest {
+  /** How {@code #x} is made, renamed, made again and dropped. */
+  private static final List<String> RELATIONS =
+      """
+      CREATE TABLE #x (a INT) | ALTER TABLE #x ALTER a TYPE TEXT; ALTER TABLE #x RENAME TO #y | CREATE TABLE #x (a INT) | DROP TABLE #y
+      CREATE SEQUENCE #x | ALTER SEQUENCE #x RENAME TO #y | CREATE SEQUENCE #x | DROP SEQUENCE #y
+      CREATE INDEX #x ON #b (a) | ALTER INDEX #x RENAME TO #y | CREATE INDEX #x ON #b (k) | DROP INDEX #y
+      CREATE UNIQUE INDEX #x ON #b (a) | ALTER TABLE #b ADD CONSTRAINT #y UNIQUE USING INDEX #x | CREATE SEQUENCE #x | DROP TABLE #b
+      ALTER TABLE #b ADD CONSTRAINT #x PRIMARY KEY (k) | ALTER TABLE #b RENAME CONSTRAINT #x TO #y | CREATE SEQUENCE #x | DROP TABLE #b
+      CREATE VIEW #x AS SELECT 1 | SELECT 1 | SELECT 1 | DROP VIEW #x
+      """
+          .lines()
+          .toList();
+
+  private static final String HOLDERS =
+      """
+      CREATE TABLE #t (id INT PRIMARY KEY, d TEXT DEFAULT '#x'::regclass, e TEXT DEFAULT 'of ' || CAST('#x' AS regclass), c TEXT CONSTRAINT #c CHECK (c = '#x'::regclass::text)); \
+      COMMENT ON CONSTRAINT #c ON #t IS 'kept'; \
+      CREATE VIEW #v (n) AS SELECT '#x'::regclass::text, id FROM #t WHERE id = 1; \
+      ALTER TABLE #t RENAME id TO i""";
+
+  private static final String LOOK =
+      """
+      DELETE FROM #t; INSERT INTO #t (i) VALUES (1) RETURNING d, e; TABLE #v; \
+      INSERT INTO #t (i, c) VALUES (2, '#x'); INSERT INTO #t (i, c) VALUES (3, '#y'); \
+      SELECT column_default FROM information_schema.columns WHERE table_name = '#t' AND column_name = 'd'; \
+      SELECT description FROM pg_description, pg_constraint c WHERE objoid = c.oid AND conname = '#c'""";
+
+  @Test
+  void itFollowsARenameAndHoldsUpADrop() throws IOException, SQLException {
+    List<String> scripts = new ArrayList<>();
+    for (String relation : RELATIONS) {
+      String[] steps = relation.split(" \\| ", -1);
+      scripts.add(
+          String.join(
+              "; ",
+              "CREATE TABLE #b (k INT, a INT)",
+              steps[0],
+              HOLDERS,
+              LOOK,
+              "BEGIN",
+              steps[1],
+              "ROLLBACK",
+              LOOK,
+              steps[1],
+              steps[2],
+              LOOK,
+              steps[3],
+              LOOK,
+              steps[3] + " CASCADE",
+              LOOK));
+    }
+    scripts.add(
+        """
+        CREATE SCHEMA #s; CREATE TABLE #s.#x (a INT); CREATE TABLE #x (a INT); SET search_path = #s, public; \
+        %s; SET search_path = public, #s; %s; DROP TABLE #x; ALTER TABLE #s.#x RENAME TO #y; %2$s; RESET search_path; DROP SCHEMA #s CASCADE"""
+            .formatted(HOLDERS, LOOK));
+    scripts.add(
+        """
+        CREATE TABLE #t (d TEXT DEFAULT '#none'::regclass); CREATE VIEW #v AS SELECT '#none'::regclass::text; \
+        CREATE TABLE #t (d INT CHECK (d < currval('#none'))); CREATE TABLE #t (d INT DEFAULT currval('#none')); \
+        CREATE TABLE #t (d TEXT DEFAULT '#t'::regclass, e TEXT); ALTER TABLE #t RENAME TO #x; \
+        ALTER TABLE #x ADD f TEXT DEFAULT concat('#x'::regclass, '!'); INSERT INTO #x (e) VALUES ('#x'::regclass) RETURNING *; DROP TABLE #x""");
+    SoftAssertions all = new SoftAssertions();
+    try (PostgresServer server = new PostgresServer();
+        Connection connection = server.connect()) {
+      for (int i = 0; i < scripts.size(); i++) {
+        Sql postgres = new Sql(connection, table + "_" + i);
+        Sql own = new Sql(one.connection(), table + "_" + i);
+        for (String statement : scripts.get(i).split("; ", -1)) {
+          all.assertThat(outcome(own, statement))
+              .as("%d: %s", i, statement)
+              .isEqualTo(outcome(postgres, statement));
+        }
+      }
+    }
+    all.assertAll();
+  }
+
+  private static String outcome(Sql sql, String statement) {
+    try {
+      return sql.run(statement);
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
+  }
+
+  /** Without the check that a dump turns off, a string is stored bare, as earlier releases did. */
+  @Test
+  void aBareStringOfAnEarlierReleaseFollowsARenameToo() throws SQLException {
+    one.run("SET check_function_bodies = off; " + HOLDERS);
+    one.run("RESET check_function_bodies; CREATE SEQUENCE #x");
+    two.run("ALTER SEQUENCE #x RENAME TO #y; CREATE SEQUENCE #x");
+    assertThat(one.run("INSERT INTO #t (i, c) VALUES (1, '#y') RETURNING d"))
+        .isEqualTo(table + "y");
+    assertThat(one.run("SELECT n FROM #v")).isEqualTo(table + "y");
+  }
+
+  @Test
+  void aChoiceAmongRelationsIsNotSavedAsANumber() {
+    one.refuses(
+        SqlState.NOT_SUPPORTED, "CREATE TABLE #t (d TEXT DEFAULT coalesce(NULL, '#'::regclass))");
+  }
+}

@@ -1,0 +1,11 @@
+# A `regclass` string in a definition followed the name
+
+**Cause.** Only a default's sequences, and a view's tables and sequences, were kept by id. Any other string was looked up at each use, on the user's path. A `regclass` that was assigned or joined to text became its number.
+
+**Options.** An id for each string fails for indexes, which have none, and for tables, which get a new one when they are rebuilt. It would not reach stored definitions either. Refusing such strings would refuse what dumps hold.
+
+**Fix.** `NamingStrings`: a string is stored with its schema, a rename rewrites the definitions that have it, and a drop is refused or cascades. A bare string of an earlier release is taken to mean its holder's schema, or else `public`.
+
+**Left.** A string can still lose its relation to a rename that runs beside its uncommitted definition, or when an index or a sequence goes with a dropped column or constraint. An old bare string is still looked up on the user's path.
+
+**Test.** `NamingStringsTest`, beside PostgreSQL.
