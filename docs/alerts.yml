@@ -83,6 +83,13 @@ groups:
         annotations:
           summary: "The standby is {{ $value | humanizeDuration }} behind its primary. See sys.replication."
 
+      - alert: IsochronUpgradePending
+        expr: max(isochron_upgrade_pending) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster's version is held back, or waits for a node or a standby, so some fixes are off. See sys.version."
+
       - alert: IsochronOpenFiles
         expr: process_open_fds{job="isochron"} / process_max_fds{job="isochron"} > 0.8
         for: 5m

@@ -12,7 +12,4 @@
 
 **Cost.** Two numbers in the catalog's state. A cluster at version 3 keeps the old rule, since all members must agree.
 
-**Still open.** `cluster upgrade` parts two views of one id, but not two enums (`RepairsTest.theUpgradeGivesTwoTypesIdsOfTheirOwn`). Two ways were worked through, and neither was built:
-
-- A new id in every stored column of the type. A standby's stream cannot change the columns of past deltas, and a log that holds an upgrade would replay to another state.
-- A new id from the next delta on. Types are equal by their ids, so a column would then not compare with itself at an older delta, and `RESTORE` across that delta would see another type.
+**Existing twins.** The rise to version 4 parts two views of one id, and [version 5 two enums](../automatic-upgrades.md).

@@ -1,5 +1,6 @@
 package io.isochron.catalog;
 
+import io.isochron.core.bytes.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,4 +16,8 @@ public sealed interface TypeChange {
   record SetOwner(String user) implements TypeChange {}
 
   record Drop() implements TypeChange {}
+
+  /** Gives it a new id if another type has the same, as version 3 allowed. */
+  @Since(5)
+  record Renumber() implements TypeChange {}
 }

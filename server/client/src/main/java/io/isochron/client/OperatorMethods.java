@@ -6,6 +6,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.StreamPosition;
+import io.isochron.catalog.wire.UpgradeOutlook;
 import io.isochron.config.TextFiles;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
@@ -40,6 +41,9 @@ public final class OperatorMethods {
 
   public static final Method<Done, SiteReport> SITE =
       Method.of("operator.site", Lane.CONTROL, Done.class, SiteReport.class);
+
+  public static final Method<Done, UpgradeOutlook> UPGRADE =
+      Method.of("operator.upgrade", Lane.CONTROL, Done.class, UpgradeOutlook.class);
 
   /** Passes a command to the catalog. */
   public static final Method<Command, Accepted> SUBMIT =
@@ -94,6 +98,7 @@ public final class OperatorMethods {
             catalog
                 .fresh(PATIENCE)
                 .thenApply(it -> new SiteReport(it.site(), StreamPosition.of(it))));
+    network.serve(UPGRADE, _ -> scheduler.spawn(() -> UpgradeOutlook.of(catalog.state(), network)));
     network.serve(COPIES, node -> scheduler.spawn(() -> catalog.state().copiesOn(node)));
     network.serve(SERVING, _ -> CompletableFuture.completedFuture(catalog.boot().node()));
   }

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The report of {@code isochron status}: nodes, tables, how far each engine is behind, whether the
- * largest zone and machine could be lost, and the disks that will be full first.
+ * largest zone and machine could be lost, the disks that will be full first, and the version.
  */
 public final class Status {
   private static final List<String> QUERIES =
@@ -46,11 +46,24 @@ public final class Status {
       statement.execute("SET max_wait = '3s'");
     }
     for (String query : QUERIES) {
-      try (Statement statement = connection.createStatement();
-          ResultSet rows = statement.executeQuery(query)) {
-        TextTable.print(out, rows);
-        out.println();
+      print(connection, query, out);
+    }
+    try {
+      print(connection, "TABLE sys.version", out);
+    } catch (SQLException e) {
+      if (!"42P01".equals(e.getSQLState())) {
+        throw e;
       }
+      out.println("This gateway has an older release, so the cluster's version cannot rise yet.");
+    }
+  }
+
+  private static void print(Connection connection, String query, PrintWriter out)
+      throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(query)) {
+      TextTable.print(out, rows);
+      out.println();
     }
   }
 

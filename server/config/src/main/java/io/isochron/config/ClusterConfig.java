@@ -28,6 +28,7 @@ public record ClusterConfig(
     @Nullable ColdConfig cold,
     CopyPace pace,
     boolean startWithMemberAbsent,
+    UpgradePolicy upgrades,
     List<NodeConfig> nodes) {
   private static final String LOOPBACK = "127.0.0.1";
   private static final Pattern HOST = Pattern.compile("[A-Za-z0-9:][A-Za-z0-9_.:-]{0,252}");
@@ -44,15 +45,19 @@ public record ClusterConfig(
 
   public ClusterConfig(
       boolean tls, @Nullable ColdConfig cold, CopyPace pace, List<NodeConfig> nodes) {
-    this(tls, cold, pace, false, nodes);
+    this(tls, cold, pace, false, UpgradePolicy.DEFAULT, nodes);
   }
 
   public ClusterConfig startingWithMemberAbsent() {
-    return new ClusterConfig(tls, cold, pace, true, nodes);
+    return new ClusterConfig(tls, cold, pace, true, upgrades, nodes);
+  }
+
+  public ClusterConfig withUpgrades(UpgradePolicy policy) {
+    return new ClusterConfig(tls, cold, pace, startWithMemberAbsent, policy, nodes);
   }
 
   public ClusterConfig withNodes(List<NodeConfig> others) {
-    return new ClusterConfig(tls, cold, pace, startWithMemberAbsent, others);
+    return new ClusterConfig(tls, cold, pace, startWithMemberAbsent, upgrades, others);
   }
 
   /** A cluster on this machine, whose gateways take clients on the first ports. */

@@ -65,6 +65,7 @@ public record ConfigFile(Path path) {
             top.has("cold") ? cold(top.section("cold")) : null,
             CopyPace.read(top),
             top.has(MEMBER_ABSENT) && top.flag(MEMBER_ABSENT),
+            UpgradePolicy.read(top),
             nodes.names().stream().map(name -> node(name, nodes.section(name))).toList());
     top.finish();
     config.check();
@@ -127,6 +128,7 @@ public record ConfigFile(Path path) {
     if (config.startWithMemberAbsent()) {
       top.put(MEMBER_ABSENT, true);
     }
+    top.putAll(config.upgrades().keys());
     top.put("nodes", nodes);
     String text =
         new Dump(DumpSettings.builder().setDefaultFlowStyle(FlowStyle.BLOCK).build())

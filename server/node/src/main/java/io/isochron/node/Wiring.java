@@ -54,6 +54,7 @@ import io.isochron.rpc.NettyNetwork;
 import io.isochron.rpc.Network;
 import io.isochron.supervisor.Supervisor;
 import io.isochron.supervisor.SupervisorSettings;
+import io.isochron.supervisor.Upgrades;
 import io.netty.handler.ssl.SslContext;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -239,6 +240,8 @@ public final class Wiring {
               member.clock(),
               member::isLeader,
               member::unfitness);
+          Upgrades.start(
+              () -> file.read().upgrades().delay(), catalog, peers, scheduler, member::isLeader);
         });
   }
 

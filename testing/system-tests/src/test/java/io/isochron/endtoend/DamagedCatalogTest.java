@@ -59,7 +59,14 @@ class DamagedCatalogTest {
     try (Client client = new Client(cluster.connection().connect(0))) {
       client.run("SET max_wait = '5min'");
       checkWhole(client, List.of("row", "column"));
+      client.refusal("0A000", "BEGIN; SELECT resume_write(1)");
+      client.run("ROLLBACK");
+      assertThat(client.rows("SELECT version, upgrade FROM sys.version"))
+          .containsExactly("3,scheduled");
       isochron("cluster", "upgrade");
+      assertThat(client.rows("SELECT oid FROM pg_type WHERE typtype = 'e'"))
+          .hasSizeGreaterThan(1)
+          .doesNotHaveDuplicates();
       checkWhole(client, List.of("row", "column", "analytic"));
       checkMended(client);
       checkWhole(client, List.of("auto"));

@@ -2,6 +2,7 @@ package io.isochron.cli;
 
 import io.isochron.catalog.Command.Upgrade;
 import io.isochron.catalog.raft.Recovery;
+import io.isochron.catalog.wire.UpgradeOutlook;
 import io.isochron.cli.cluster.Deployment;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.ConnectionSettings;
@@ -12,7 +13,10 @@ import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
 import io.isochron.config.NodeConfig;
 import io.isochron.core.bytes.Format;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Done;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -99,6 +103,25 @@ final class ClusterCommand {
     System.out.printf(
         "%d nodes serve. To connect: source %s && psql%n",
         serving, cluster.folder().resolve("env"));
+    if (Format.written() < Format.CURRENT) {
+      tellOfUpgrade(ConfigFile.in(cluster.folder()));
+    }
+  }
+
+  private static void tellOfUpgrade(ConfigFile file) {
+    try (Operator operator = new Operator(file)) {
+      UpgradeOutlook outlook = operator.ask(OperatorMethods.UPGRADE, Done.DONE);
+      if (outlook.version() < outlook.release()) {
+        tell(
+            "the cluster is at version %d, and its upgrade to %d is due; %s"
+                .formatted(outlook.version(), outlook.release(), outlook.detail()));
+      }
+    } catch (IsochronException e) {
+      // A member of the older release has no such method.
+      tell(
+          "an upgrade of the cluster's version may be due; see `isochron status`: "
+              + e.getMessage());
+    }
   }
 
   @Command(description = "Starts one stopped node of a local cluster, and returns at once.")
@@ -277,6 +300,16 @@ final class ClusterCommand {
     place.requireOwnNodes();
     try (Operator operator = new Operator(place.file())) {
       operator.ask(OperatorMethods.SUBMIT, new Upgrade(Format.CURRENT));
+      Deadline deadline = operator.scheduler().deadline(OperatorMethods.PATIENCE);
+      UpgradeOutlook outlook = operator.ask(OperatorMethods.UPGRADE, Done.DONE);
+      while (outlook.stage() != UpgradeOutlook.Stage.CURRENT) {
+        if (deadline.hasPassed()) {
+          tell(outlook.detail());
+          break;
+        }
+        Operator.pause();
+        outlook = operator.ask(OperatorMethods.UPGRADE, Done.DONE);
+      }
     }
     System.out.println("the cluster is at version " + Format.CURRENT);
   }

@@ -27,6 +27,15 @@ public final class Format {
     return WRITTEN.get();
   }
 
+  /** Refuses work that could lose data under the rules of an older version. */
+  public static void requireVersion(int least, String work) {
+    if (written() < least) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "%s could lose changes while the cluster is at version %d; give every node this release, and run `isochron cluster upgrade`"
+              .formatted(work, written()));
+    }
+  }
+
   /** As {@link #requireKnown}, for a format that the cluster is known to have reached. */
   public static int adopt(int found, String what) {
     if (requireKnown(found, what) > written()) {

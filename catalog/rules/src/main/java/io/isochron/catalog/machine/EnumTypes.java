@@ -72,6 +72,14 @@ final class EnumTypes {
                   draft.before.type(name).definition(),
                   draft.access.user(user).name(),
                   draft.stamp));
+      case TypeChange.Renumber _ -> {
+        if (UserType.toRenumber(draft.before).contains(name)) {
+          redefine(
+              draft,
+              name,
+              new EnumType(nextId(draft), name, draft.before.type(name).definition().labels()));
+        }
+      }
       case TypeChange.Drop _ -> {
         for (Table table : users(draft, draft.before.type(name).definition())) {
           throw SqlState.DEPENDED_ON.error(
@@ -113,10 +121,13 @@ final class EnumTypes {
   }
 
   private static void redefine(Draft draft, String oldName, String name, List<String> labels) {
+    redefine(
+        draft, oldName, new EnumType(draft.before.type(oldName).definition().id(), name, labels));
+  }
+
+  private static void redefine(Draft draft, String oldName, EnumType definition) {
     UserType old = draft.before.type(oldName);
-    UserType now =
-        new UserType(
-            new EnumType(old.definition().id(), name, labels), old.owner(), old.ownedSince());
+    UserType now = new UserType(definition, old.owner(), old.ownedSince());
     draft.types = draft.types.minus(oldName);
     put(draft, now);
     for (Table table : users(draft, old.definition())) {
@@ -261,6 +272,7 @@ final class EnumTypes {
       case TypeChange.AddLabel it -> AuditEvent.of("alter_type", name, "add value " + it.label());
       case TypeChange.Rename it -> AuditEvent.of("alter_type", name, "rename to " + it.to());
       case TypeChange.SetOwner it -> AuditEvent.of("alter_type", name, "give to " + it.user());
+      case TypeChange.Renumber _ -> AuditEvent.of("alter_type", name, "give an id of its own");
       case TypeChange.Drop _ -> AuditEvent.of("drop_type", name, "");
     };
   }

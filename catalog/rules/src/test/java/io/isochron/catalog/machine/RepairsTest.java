@@ -13,6 +13,7 @@ import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.User;
+import io.isochron.catalog.state.UserType;
 import io.isochron.catalog.state.View;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.schema.DataType;
@@ -22,7 +23,6 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the rules of version 3 have damaged is mended by a restore, and by the upgrade. */
 class RepairsTest {
@@ -128,14 +128,23 @@ class RepairsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "the id is also in the columns of past deltas, which a standby's stream cannot change",
-      withExceptions = AssertionError.class)
-  void theUpgradeGivesTwoTypesIdsOfTheirOwn() {
+  void atVersion5TwoTypesGetIdsOfTheirOwnAndTheirColumnsFollow() {
     revive(type("a"), new Command.ChangeType("a", new TypeChange.Drop()), type("b"));
+    DataType shared = script.state().type("b").type();
+    alone(
+        new Command.ChangeColumns(
+            kept, new ColumnChange.Add("c", shared, false, null, null, null), User.ADMIN, null));
     script.submit(new Command.Upgrade(4));
+    assertThat(UserType.toRenumber(script.state())).isEmpty();
+    script.submit(new Command.Upgrade(5));
+    script.format = 5;
+    assertThat(UserType.toRenumber(script.state())).containsExactly("b");
+
+    alone(new Command.ChangeType("b", new TypeChange.Renumber()));
+    DataType own = script.state().type("b").type();
+    alone(new Command.ChangeType("b", new TypeChange.Renumber()));
     assertThat(Integrity.flaws(script.state())).isEmpty();
+    assertThat(script.table(kept).column("c").type()).isEqualTo(own).isNotEqualTo(shared);
   }
 
   /** Makes the cluster a standby that is upgraded before its primary, with two views of one id. */

@@ -9,6 +9,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -28,6 +29,7 @@ public record MemberVitals(Catalog catalog, Scheduler scheduler, BooleanSupplier
       checkWrites(state, checkup);
       checkColdHistory(state, checkup);
       checkStandby(state, checkup);
+      checkup.put(Metric.UPGRADE_PENDING, state.formatVersion() < Format.CURRENT);
     }
   }
 

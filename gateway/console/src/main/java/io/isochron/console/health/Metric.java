@@ -17,6 +17,7 @@ public enum Metric {
   UNRELEASED_WRITES("", "Committed writes that some copy has yet to checkpoint."),
   STANDBY_LAG_SECONDS(
       "", "On a standby, how long ago it last had all that its primary had; else 0."),
+  UPGRADE_PENDING("", "1 if the cluster's version is below that of the leader's release."),
   COLD_BYTES("", "The size of all cold history."),
   DAMAGED_COLD_FILES("", "Files of cold history that are missing or fail their checksum."),
 

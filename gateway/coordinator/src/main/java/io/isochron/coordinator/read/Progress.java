@@ -6,6 +6,8 @@ import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.wire.UpgradeMethods;
+import io.isochron.catalog.wire.UpgradeOutlook;
 import io.isochron.coordinator.capacity.Resilience;
 import io.isochron.coordinator.capacity.SizeSurvey;
 import io.isochron.coordinator.capacity.Sizes;
@@ -272,5 +274,10 @@ public final class Progress {
             .flatMap(shard -> shard.holders().stream())
             .collect(Collectors.toSet());
     return state.nodes().values().stream().filter(node -> names.contains(node.name())).toList();
+  }
+
+  public UpgradeOutlook upgrade(CatalogState state) {
+    return UpgradeOutlook.of(
+        state, it -> peers.call(it, UpgradeMethods.STANCE, Done.DONE, UpgradeMethods.TIMEOUT));
   }
 }

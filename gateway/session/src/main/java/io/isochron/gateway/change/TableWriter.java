@@ -13,6 +13,7 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
@@ -423,6 +424,9 @@ final class TableWriter {
       return _ -> true;
     }
 
+    if (overlay.isShared()) {
+      Format.requireVersion(4, "a load or shared write that leaves keys to their default");
+    }
     stream.generatesKeys(table().id());
     if (source.equals(VolatileFunction.NEXTVAL.sqlName())
         && schema.keyCodec().decode(offered)[0] instanceof LongVector numbers) {

@@ -22,6 +22,7 @@ import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
+import io.isochron.catalog.wire.UpgradeOutlook;
 import io.isochron.coordinator.capacity.Resilience;
 import io.isochron.coordinator.read.Progress;
 import io.isochron.core.batch.Batch;
@@ -160,6 +161,7 @@ enum SysView {
       TIMESTAMPTZ,
       DataType.DOUBLE,
       TEXT),
+  VERSION("version release_version upgrade detail", INTEGER, INTEGER, TEXT, TEXT),
   FAILURE_DOMAINS(
       "kind name nodes bytes could_lose could_heal trouble",
       TEXT,
@@ -225,6 +227,7 @@ enum SysView {
           case WRITES,
               CONSUMERS,
               REPLICATION,
+              VERSION,
               TRAFFIC,
               NODES,
               DISKS,
@@ -287,6 +290,11 @@ enum SysView {
       case USERS -> cursor(new AccessRows(state, rights).users());
       case REPLICATION ->
           cursor(Stream.of(Replication.row(state, cluster.scheduler().now(), rights)));
+      case VERSION ->
+          cursor(
+              rights.isSuperuser()
+                  ? Stream.of(row(cluster.progress().upgrade(state)))
+                  : Stream.empty());
       case GRANTS -> cursor(new AccessRows(state, rights).grants());
       case TRAFFIC -> cursor(cluster.traffic().ofAllGateways(state).stream().map(SysView::row));
       case FAILURE_DOMAINS ->
@@ -306,6 +314,14 @@ enum SysView {
             cluster.progress().nodes(state).stream().map(node -> row(node, leader, rights)));
       }
     };
+  }
+
+  private static List<@Nullable Object> row(UpgradeOutlook outlook) {
+    return Arrays.asList(
+        outlook.version(),
+        outlook.release(),
+        outlook.stage().name().toLowerCase(Locale.ROOT),
+        outlook.detail());
   }
 
   private static List<@Nullable Object> row(Resilience.Verdict verdict) {

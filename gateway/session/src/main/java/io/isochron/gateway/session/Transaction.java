@@ -732,6 +732,7 @@ public final class Transaction {
       throw SqlState.ACTIVE_TRANSACTION.error(
           "resume_write() must begin its transaction, on a connection that has joined no write");
     }
+    Format.requireVersion(4, "resume_write()");
     write = cluster.writes().takeOver(id, user, loginToTell(), settings.maxWait());
     lastShared = write;
     snapshot = write.basis() == null ? null : write.basis().readDelta();

@@ -15,6 +15,7 @@ import io.isochron.catalog.state.User;
 import io.isochron.catalog.stream.StreamMethods.Page;
 import io.isochron.catalog.stream.StreamRecord;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.UpgradeMethods;
 import io.isochron.client.OperatorMethods;
 import io.isochron.client.OperatorMethods.SiteReport;
 import io.isochron.config.Secrets;
@@ -148,6 +149,7 @@ public final class Follower {
     private Backoff pauses = newPauses();
     private Deadline troubleDue = scheduler.deadline(GRACE);
     private Deadline reportDue = scheduler.deadline(Duration.ZERO);
+    private Deadline versionDue = scheduler.deadline(Duration.ZERO);
     private Deadline checkpointDue = scheduler.deadline(Duration.ZERO);
     private Deadline progressDue = scheduler.deadline(Duration.ZERO);
     private CompletableFuture<?> report = CompletableFuture.completedFuture(Done.DONE);
@@ -192,6 +194,7 @@ public final class Follower {
             "the primary is at version %d; upgrade this standby, and it goes on"
                 .formatted(page.version()));
       }
+      tellVersionIfAhead(page.version());
       SiteReport earlier = shown.latest();
       IsochronException doubt = shown.await(head, GRACE);
       Site site = doubt == null ? requireNonNull(shown.latest()).site() : null;
@@ -233,6 +236,19 @@ public final class Follower {
         }
       }
       scheduler.sleep(nextPage.remaining());
+    }
+
+    /** The primary's version waits for this. It is repeated, so a failure costs only time. */
+    private void tellVersionIfAhead(int theirs) {
+      int own = catalog.state().formatVersion();
+      if (own > theirs && versionDue.hasPassed()) {
+        var told = new UpgradeMethods.StandbyVersion(link.consumer(), own);
+        var _ =
+            primary
+                .network()
+                .call(reader.member(), UpgradeMethods.STANDBY_IS_AT, told, REPORT_ANSWER);
+        versionDue = scheduler.deadline(BETWEEN_REPORTS);
+      }
     }
 
     private SiteReport askSite() {

@@ -2,7 +2,9 @@ package io.isochron.loader.load;
 
 import io.isochron.client.Sql;
 import io.isochron.client.wire.Connections;
+import io.isochron.client.wire.ServerError;
 import io.isochron.client.wire.WireConnection;
+import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 
 /** The connection that is to commit a load's write. If its gateway fails, another takes over. */
@@ -39,7 +41,14 @@ public final class Owner {
       return;
     }
 
-    next.run(setUp + "BEGIN; SELECT resume_write(" + Sql.literal(write) + ")");
+    try {
+      next.run(setUp + "BEGIN; SELECT resume_write(" + Sql.literal(write) + ")");
+    } catch (SQLException e) {
+      // A cluster below version 4 resumes nothing, so the delta starts over.
+      throw ServerError.is(e, SqlState.NOT_SUPPORTED)
+          ? new SQLException(e.getMessage(), SqlState.ROLLED_BACK.code(), e)
+          : e;
+    }
     connection.close();
     connection = next;
   }
