@@ -9,3 +9,5 @@
 **Tests.** `DefinitionEdgesTest.anOldRowNeverPassesToAnotherTenant` and `aLaterRowWithTheSameFormerKeyIsTheOneToGo`.
 
 **Cost.** Such a restore reads the old rows twice.
+
+**Since replaced** by [pairing at the delta that made the key](../column-fillings.md).

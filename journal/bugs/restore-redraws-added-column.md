@@ -4,7 +4,7 @@
 
 **Cause.** Such a column is filled by a change of each row, which counted as one to take back.
 
-**Fix.** A newer column that was added with such a default is left out of the comparison (`ColumnDefaults.wasDrawn`). A row that differs elsewhere still takes the default.
+**Fix.** A newer column that was added with such a default is left out of the comparison ([now by a record](../column-fillings.md)). A row that differs elsewhere still takes the default.
 
 **Test.** `DefinitionEdgesTest.anUntouchedRowKeepsWhatItDrewAsAColumnWasAdded`.
 

@@ -6,6 +6,8 @@
 
 **Fix.** Old rows are paired with today's by their former key, or by all their values if that is gone (`PairedRows`). A pair keeps today's key. Only a row without one takes the default, and 23505 refuses a key that is taken.
 
-**Tests.** In `DefinitionEdgesTest`: `aRestoreKeepsTheNumbersOfAKeyThatWasAddedSince`, `aChangedRowKeepsItsNewKeyAndADeletedOneGetsAnother`, `rowsThatHadNoKeyArePairedByAllTheirValues` and `aRestoreIsRefusedIfANewKeysDefaultWouldRepeat`.
+**Tests.** In `DefinitionEdgesTest`: `aRestoreKeepsTheNumbersOfAKeyThatWasAddedSince`, `aChangedOrDeletedRowHasTheNewKeyThatItWasGiven`, `rowsThatHadNoKeyArePairedByAllTheirValues` and `aRestoreIsRefusedIfANewKeysDefaultWouldRepeat`.
 
 **Cost.** Such a restore numbers and joins both sets of rows, and writes fewer.
+
+**Since replaced** by [pairing at the delta that made the key](../column-fillings.md).

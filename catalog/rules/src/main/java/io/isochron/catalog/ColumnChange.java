@@ -1,6 +1,8 @@
 package io.isochron.catalog;
 
+import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Filling;
 import org.jspecify.annotations.Nullable;
 
 /** A change to a table's columns. None touches a stored row. */
@@ -18,8 +20,20 @@ public sealed interface ColumnChange {
       boolean notNull,
       @Nullable String defaultValue,
       byte @Nullable [] backfill,
-      @Nullable Long emptyAt)
-      implements ColumnChange {}
+      @Nullable Long emptyAt,
+      @Since(5) @Nullable Filling filling)
+      implements ColumnChange {
+    /** With no record of its filling. */
+    public Add(
+        String name,
+        DataType type,
+        boolean notNull,
+        @Nullable String defaultValue,
+        byte @Nullable [] backfill,
+        @Nullable Long emptyAt) {
+      this(name, type, notNull, defaultValue, backfill, emptyAt, null);
+    }
+  }
 
   /** With {@code cascade}, the views that use the column go too. */
   record Drop(String name, boolean cascade) implements ColumnChange {}

@@ -157,14 +157,14 @@ class DefinitionEdgesTest extends GatewayTest {
   }
 
   @Test
-  void aChangedRowKeepsItsNewKeyAndADeletedOneGetsAnother() throws SQLException {
+  void aChangedOrDeletedRowHasTheNewKeyThatItWasGiven() throws SQLException {
     one.run("ALTER TABLE # ADD k SERIAL, ADD z INT; UPDATE # SET k = id + 10");
     one.run("ALTER TABLE # DROP CONSTRAINT #_pkey, ADD PRIMARY KEY (k)");
     one.run("CREATE TABLE #_c (k INT REFERENCES #); INSERT INTO #_c VALUES (11)");
     one.run("UPDATE # SET name = NULL, z = 1 WHERE id = 1; DELETE FROM # WHERE id = 2");
     one.run("INSERT INTO # (id, k) VALUES (1, 20), (7, 3)");
     one.run("RESTORE TABLE # TO DELTA " + loaded);
-    assertThat(one.run("TABLE # ORDER BY id")).isEqualTo("1,a,10,11,null;2,b,20,3,null");
+    assertThat(one.run("TABLE # ORDER BY id")).isEqualTo("1,a,10,11,null;2,b,20,12,null");
   }
 
   @ParameterizedTest
@@ -223,14 +223,13 @@ class DefinitionEdgesTest extends GatewayTest {
     one.run("DELETE FROM #_h WHERE k <= 5; UPDATE #_h SET b = b + 0.5 WHERE k = 6");
     one.run("RESTORE TABLE #_h TO DELTA " + full);
     assertThat(one.run(values)).isEqualTo(before);
-    assertThat(one.run("SELECT min(k), max(k) FROM #_h")).isEqualTo("7,9006");
+    assertThat(one.run("SELECT min(k), max(k) FROM #_h")).isEqualTo("1,9000");
   }
 
   @Test
   void aRestoreIsRefusedIfANewKeysDefaultWouldRepeat() throws SQLException {
-    one.run("ALTER TABLE # ADD k INT DEFAULT 1; UPDATE # SET k = id");
+    one.run("DELETE FROM # WHERE id = 2; ALTER TABLE # ADD k INT DEFAULT 1");
     one.run("ALTER TABLE # DROP CONSTRAINT #_pkey, ADD PRIMARY KEY (k)");
-    one.run("DELETE FROM # WHERE id = 2");
     one.refuses(SqlState.UNIQUE_VIOLATION, "RESTORE TABLE # TO DELTA " + loaded);
     one.run("DELETE FROM #");
     one.refuses(SqlState.UNIQUE_VIOLATION, "RESTORE TABLE # TO DELTA " + loaded);

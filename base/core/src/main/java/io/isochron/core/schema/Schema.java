@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param defaults those that are not constants, by the ids of their columns
  * @param constraints in the order in which they were added; an older table's key is not among them
  * @param shards how many the table has, or 0 for the default
+ * @param fillings of the columns that were added to the table from format 5 on, by their ids
  */
 public record Schema(
     List<Column> columns,
@@ -33,7 +34,8 @@ public record Schema(
     @Since(2) int shardBy,
     @Since(3) Map<Integer, ComputedDefault> defaults,
     @Since(3) List<Constraint> constraints,
-    @Since(3) int shards) {
+    @Since(3) int shards,
+    @Since(5) Map<Integer, Filling> fillings) {
   /** The key of a table that was given none. It is always the last column. */
   public static final String HIDDEN_KEY = "sys_row";
 
@@ -53,7 +55,7 @@ public record Schema(
 
   /** Of a table with only constant defaults, and no constraint but its key. */
   public Schema(List<Column> columns, List<Integer> keyIds, int shardBy) {
-    this(columns, keyIds, shardBy, Map.of(), List.of(), Shards.DEFAULT);
+    this(columns, keyIds, shardBy, Map.of(), List.of(), Shards.DEFAULT, Map.of());
   }
 
   /** The same key, among other columns. A default or a constraint goes with any of its columns. */
@@ -61,13 +63,16 @@ public record Schema(
     Set<Integer> ids = changed.stream().map(Column::id).collect(Collectors.toSet());
     Map<Integer, ComputedDefault> kept = new TreeMap<>(defaults);
     kept.keySet().retainAll(ids);
+    Map<Integer, Filling> filled = new TreeMap<>(fillings);
+    filled.keySet().retainAll(ids);
     return new Schema(
         changed.stream().sorted(Comparator.comparing(it -> it.name().equals(HIDDEN_KEY))).toList(),
         keyIds,
         shardBy,
         kept,
         constraints.stream().filter(it -> ids.containsAll(it.usedColumns())).toList(),
-        shards);
+        shards,
+        filled);
   }
 
   /** With another column in the place of one, whose default and constraints it takes over. */
@@ -75,21 +80,30 @@ public record Schema(
     IntUnaryOperator ids = id -> id == old.id() ? replacement.id() : id;
     Map<Integer, ComputedDefault> moved = new TreeMap<>();
     defaults.forEach((id, computed) -> moved.put(ids.applyAsInt(id), computed));
+    Map<Integer, Filling> filled = new TreeMap<>();
+    fillings.forEach((id, filling) -> filled.put(ids.applyAsInt(id), filling));
     return new Schema(
         columns.stream().map(it -> it.id() == old.id() ? replacement : it).toList(),
         keyIds.stream().map(ids::applyAsInt).toList(),
         shardBy,
         moved,
         constraints.stream().map(it -> it.with(it.name(), ids)).toList(),
-        shards);
+        shards,
+        filled);
   }
 
   public Schema withConstraints(List<Constraint> changed) {
-    return new Schema(columns, keyIds, shardBy, defaults, changed, shards);
+    return new Schema(columns, keyIds, shardBy, defaults, changed, shards, fillings);
+  }
+
+  public Schema withFilling(Column column, Filling filling) {
+    Map<Integer, Filling> changed = new TreeMap<>(fillings);
+    changed.put(column.id(), filling);
+    return new Schema(columns, keyIds, shardBy, defaults, constraints, shards, changed);
   }
 
   public Schema withShards(int count) {
-    return new Schema(columns, keyIds, shardBy, defaults, constraints, count);
+    return new Schema(columns, keyIds, shardBy, defaults, constraints, count, fillings);
   }
 
   /** With a constant default for a column, or a computed one, or none. */
@@ -97,7 +111,7 @@ public record Schema(
       Column column, @Nullable String constant, @Nullable ComputedDefault computed) {
     Map<Integer, ComputedDefault> changed = new TreeMap<>(defaults);
     changed.compute(column.id(), (_, _) -> computed);
-    return new Schema(columns, keyIds, shardBy, changed, constraints, shards)
+    return new Schema(columns, keyIds, shardBy, changed, constraints, shards, fillings)
         .withColumnReplaced(
             column,
             new Column(column.id(), column.name(), column.type(), column.notNull(), constant));
@@ -109,7 +123,7 @@ public record Schema(
     changed.replaceAll(
         (_, it) -> new ComputedDefault(change.apply(it.expression()), it.identity()));
     List<Constraint> rules = constraints.stream().map(it -> it.withCondition(change)).toList();
-    return new Schema(columns, keyIds, shardBy, changed, rules, shards);
+    return new Schema(columns, keyIds, shardBy, changed, rules, shards, fillings);
   }
 
   /** The column with this {@link ColumnIds#nth place} among the ids, which no cast changes. */

@@ -82,6 +82,9 @@ final class Columns {
       }
     }
     Schema schema = table.schema().withColumns(List.copyOf(columns));
+    if (command.change() instanceof ColumnChange.Add add && add.filling() != null) {
+      schema = schema.withFilling(columns.getLast(), add.filling());
+    }
     int idsUsed = draft.isInBranch() ? table.idsUsed() : table.schemas().getLast().idsUsed();
     if (idsUsed > 0 && command.change() instanceof ColumnChange.Add) {
       idsUsed++;

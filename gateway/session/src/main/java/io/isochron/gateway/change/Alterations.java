@@ -248,7 +248,13 @@ public final class Alterations {
     byte[] backfill = ofOldRows == null || ofOldRows.isNull(0) ? null : Backfill.valueOf(ofOldRows);
     change(
         new ColumnChange.Add(
-            column.name(), column.type(), column.notNull(), defined.constant(), backfill, null));
+            column.name(),
+            column.type(),
+            column.notNull(),
+            defined.constant(),
+            backfill,
+            null,
+            Fillings.toRecord(ofOldRows)));
     if (backfill != null) {
       Table altered = requireNonNull(locked().state().tables().get(table.id()));
       Backfill added = altered.schemas().getLast().backfills().getLast();

@@ -105,23 +105,6 @@ final class ColumnDefaults {
     return ExprTrees.walk(value).noneMatch(Expr.SessionCall.class::isInstance);
   }
 
-  /**
-   * Whether each old row got a value of its own as a column was added to one of some generations.
-   */
-  static boolean wasDrawn(Column column, List<Table> generations) {
-    for (Table generation : generations) {
-      for (Table.Columns columns : generation.schemas()) {
-        Column added = columns.schema().columnInPlace(ColumnIds.nth(column.id())).orElse(null);
-        if (added != null) {
-          ComputedDefault computed = columns.schema().defaults().get(added.id());
-          return computed != null
-              && VolatileFunction.isCalledBy(Expressions.ofDefault(computed.expression(), added));
-        }
-      }
-    }
-    return false;
-  }
-
   /** Whether a constant loses something by its assignment, as 0.1 for a REAL. */
   static boolean rounds(SessionState session, Expr assigned) {
     if (!(assigned instanceof Expr.Cast(Expr written, DataType type, boolean explicit))

@@ -26,8 +26,8 @@ final class Inverse implements AutoCloseable {
    */
   record Step(Batch changes, BytesVector skipped, LongVector skippedFor) {}
 
-  /** One version, where it lies. */
-  private record Version(Batch batch, int row) {
+  /** One version, where it lies, and whether each of its batch is settled. */
+  private record Version(Batch batch, int row, LongVector settled) {
     byte[] values() {
       return StoredRow.of(0, batch, row).values();
     }
@@ -37,6 +37,8 @@ final class Inverse implements AutoCloseable {
   private final long after;
   private final long through;
   private final int[] ids;
+  private final int[] valueIds;
+  private final NewerColumns newer;
   private boolean ended;
 
   // What is known so far of the key in hand.
@@ -50,8 +52,11 @@ final class Inverse implements AutoCloseable {
    * Undoes the deltas after {@code after} and up to {@code through}.
    *
    * @param versions in order, all those that began or ended after {@code after}
+   * @param valueIds of the columns that the table both had then and has today
    */
-  Inverse(BatchCursor versions, long after, long through, int[] valueIds) {
+  Inverse(BatchCursor versions, long after, long through, int[] valueIds, NewerColumns newer) {
+    this.valueIds = valueIds;
+    this.newer = newer;
     this.versions = versions;
     this.after = after;
     this.through = through;
@@ -74,14 +79,16 @@ final class Inverse implements AutoCloseable {
       BytesVector keys = batch.keys();
       LongVector starts = batch.longs(ColumnIds.SYS_FROM);
       LongVector ends = batch.longs(ColumnIds.SYS_TO);
+      Batch values = batch.project(valueIds);
+      LongVector settled = newer.areSettled(batch);
       for (int row = 0; row < batch.rows(); row++) {
         if (key == null || keys.compare(row, key) != 0) {
           settle(step);
           key = keys.get(row);
-          old = starts.get(row) <= after ? new Version(batch, row) : null;
+          old = starts.get(row) <= after ? new Version(values, row, settled) : null;
           firstChange = old == null ? starts.get(row) : ends.get(row);
         }
-        current = ends.get(row) == ColumnIds.CURRENT ? new Version(batch, row) : null;
+        current = ends.get(row) == ColumnIds.CURRENT ? new Version(values, row, settled) : null;
         lastChange = current == null ? ends.get(row) : starts.get(row);
       }
     }
@@ -100,12 +107,20 @@ final class Inverse implements AutoCloseable {
       return;
     }
     byte[] wanted = old == null ? null : old.values();
-    if (!Arrays.equals(wanted, current == null ? null : current.values())) {
+    if (!Arrays.equals(wanted, current == null ? null : current.values())
+        || current != null && !isSettled(current)) {
       step.changes.keys().append(key);
       step.changes.longs(ColumnIds.OP).append(wanted == null ? ColumnIds.DELETE : ColumnIds.UPSERT);
       RowCodec.decode(
           new ByteSource(wanted == null ? Bytes.EMPTY : wanted), ids, step.changes.vectors());
     }
+  }
+
+  private boolean isSettled(Version version) {
+    if (version.settled.isNull(version.row)) {
+      throw newer.inDoubt();
+    }
+    return version.settled.get(version.row) != 0;
   }
 
   @Override

@@ -1,152 +1,255 @@
 package io.isochron.gateway.change;
 
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
 import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
-import io.isochron.executor.plan.ScanColumn;
 import io.isochron.executor.plan.SortKey;
-import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.plan.WindowCall;
 import io.isochron.executor.rows.Rows;
 import io.isochron.executor.rows.Selection;
+import io.isochron.gateway.constraint.LatestRows;
+import io.isochron.gateway.constraint.Validation;
+import io.isochron.gateway.session.SessionState;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Restores old rows that lack a part of today's key. Each takes the key of one of today's rows that
- * has the same identity, or else the key's default.
+ * Restores old rows that lack a part of today's key. Each gets the key that it was given as the key
+ * changed, so no row that has come since can be taken for it. It blocks.
  */
 final class PairedRows {
   private final TableWriter writer;
+  private final OldRows old;
   private final List<Column> shared;
   private final List<Column> key;
-  private final List<Column> newKey;
-  private final ChangeLayout ofKeys;
-  private final ChangeLayout ofPaired;
-  private final ChangeLayout ofMissing;
 
-  PairedRows(TableWriter writer, List<Column> shared) {
+  /** The columns that only widened the key, and in which all old rows got one value. */
+  private final Map<Column, Expr> fixed = new LinkedHashMap<>();
+
+  /** The other new columns of the key, whose values are read from the history. */
+  private final List<Column> sought = new ArrayList<>();
+
+  /** What tells an old row among later ones: its key of then, or all of it if that key is gone. */
+  private final List<Column> identity;
+
+  PairedRows(SessionState session, TableWriter writer, OldRows old, List<Column> shared) {
     this.writer = writer;
+    this.old = old;
     this.shared = shared;
     key = writer.table().schema().keyColumns();
-    newKey = key.stream().filter(it -> !shared.contains(it)).toList();
-    ofKeys = writer.layout(key);
-    ofPaired = writer.layout(Stream.concat(shared.stream(), newKey.stream()).toList());
-    ofMissing = writer.layout(shared);
+    Schema then = old.schema();
+    List<Column> formerKey =
+        shared.stream()
+            .filter(it -> then.isKey(OldRows.counterpart(it, then).orElseThrow()))
+            .toList();
+    boolean isKept = formerKey.size() == then.keyIds().size();
+    identity =
+        shared.stream()
+            .filter(it -> !isKept || formerKey.contains(it) || key.contains(it))
+            .toList();
+    for (Column column : key) {
+      if (isKept && key.containsAll(formerKey) && !shared.contains(column)) {
+        Fillings.find(session, old.whole(), column)
+            .filter(it -> it.value() != null)
+            .ifPresent(it -> fixed.put(column, Fillings.value(it, column)));
+      }
+      if (!shared.contains(column) && !fixed.containsKey(column)) {
+        sought.add(column);
+      }
+    }
     writer.expectLookups();
   }
 
-  /**
-   * The plan for {@link #write}. For each pair that differs, and each row without a pair, it gives
-   * the old row, the new part of today's key, all of that key, and the two rows' numbers.
-   *
-   * @param wanted the old rows, in the shared columns
-   * @param isUnset over today's columns, whether a row has nothing to take back in a newer one
-   * @param mayBeOld likewise, whether it may be paired at all
-   * @param identity the shared columns in which a pair is alike
-   */
-  Plan plan(Plan wanted, Expr isUnset, Expr mayBeOld, List<Column> identity) {
-    List<Column> all = writer.table().schema().columns();
-    Plan left = numbered(wanted, inputs(identity, shared, 0), List.of());
-    Plan right = candidates(wanted, mayBeOld, identity);
+  /** Those of {@link #withKeys}. */
+  List<Column> columns() {
+    return concat(known(), sought);
+  }
+
+  private List<Column> known() {
+    return concat(shared, List.copyOf(fixed.keySet()));
+  }
+
+  /** The old rows with their keys. The sought columns are NULL in a row that never had any. */
+  Plan withKeys(LatestRows rows, EarlierRestores earlier) {
+    Plan plain = old.in(shared);
+    Plan wanted =
+        new Plan.Project(
+            plain, concat(ExprTrees.columns(plain.types()), List.copyOf(fixed.values())));
+    if (sought.isEmpty()) {
+      return wanted;
+    }
+    List<Column> alike = concat(identity, List.copyOf(fixed.keySet()));
+    List<Column> read = concat(alike, sought);
+    OldRows keyed = whenKeyed(earlier);
+    List<Expr> ours = inputs(alike, known(), 0);
+    List<Expr> theirs = inputs(alike, read, 0);
+    if (!identity.equals(shared) && rows.first(Validation.repeated(wanted, ours)) != null) {
+      throw unpaired("several have the same %s in today's types".formatted(names(identity)));
+    }
+    // Old rows of one identity are alike in every column, so any of them may have any of its keys.
+    Plan left = numbered(wanted, ours, List.of());
+    Plan right = numbered(keyed.in(read), theirs, inputs(sought, read, 0));
     int width = left.types().size();
-    Expr oldNumber = new Expr.Input(width - 1, DataType.BIGINT);
-    Expr newNumber = new Expr.Input(width + all.size(), DataType.BIGINT);
-    Expr sameNumber = Exprs.compare(Comparison.NOT_DISTINCT, oldNumber, newNumber);
-    Plan pairs = new Plan.Join(Plan.JoinKind.FULL, left, right, alike(identity, sameNumber));
-    Expr isRight = Exprs.and(List.of(alike(shared, sameNumber), ExprTrees.shift(isUnset, width)));
+    Expr sameNumber =
+        Exprs.compare(
+            Comparison.NOT_DISTINCT,
+            new Expr.Input(width - 1, DataType.BIGINT),
+            new Expr.Input(width + read.size(), DataType.BIGINT));
+    Expr isPair = Exprs.and(List.of(sameNumber, alike(ours, inputs(alike, read, width))));
+    Plan spare =
+        new Plan.Join(
+            Plan.JoinKind.ANTI,
+            right,
+            left,
+            ExprTrees.mapInputs(
+                isPair, it -> ExprTrees.shift(it, it.index() < width ? read.size() + 1 : -width)));
+    Expr isAlike = alike(theirs, inputs(alike, known(), read.size() + 1));
+    if (rows.first(new Plan.Join(Plan.JoinKind.SEMI, spare, wanted, isAlike)) != null) {
+      throw unpaired(
+          "by delta %d a later row had the same %s as an old one"
+              .formatted(keyed.delta(), names(identity)));
+    }
     return new Plan.Project(
-        new Plan.Filter(pairs, Exprs.not(isRight)),
-        Stream.of(
-                inputs(shared, shared, 0),
-                inputs(newKey, all, width),
-                inputs(key, all, width),
-                List.of(oldNumber, newNumber))
-            .flatMap(List::stream)
-            .toList());
+        new Plan.Join(Plan.JoinKind.LEFT, left, right, isPair),
+        concat(ExprTrees.columns(wanted.types()), inputs(sought, read, width)));
+  }
+
+  /** The rows as the table got today's key, or as a restore since has given every old row one. */
+  private OldRows whenKeyed(EarlierRestores earlier) {
+    LogicalTable whole = old.whole();
+    long keyedAt =
+        whole.generations().reversed().stream()
+            .takeWhile(it -> keyPlaces(it).equals(keyPlaces(whole.latest())))
+            .toList()
+            .getLast()
+            .createdAt();
+    return Stream.concat(
+            earlier.get().reversed().stream().filter(it -> it > keyedAt), Stream.of(keyedAt))
+        .map(it -> new OldRows(whole, it))
+        .filter(it -> it.generation().history().isReadable(it.delta()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                unpaired(
+                    "delta %d, which made that key, is no longer retained".formatted(keyedAt)));
+  }
+
+  private static List<Integer> keyPlaces(Table generation) {
+    return generation.schema().keyIds().stream().map(ColumnIds::nth).sorted().toList();
+  }
+
+  private IsochronException unpaired(String cause) {
+    return SqlState.NOT_SUPPORTED
+        .error(
+            "cannot tell which %s each row of \"%s\" at delta %d has in today's primary key: %s"
+                .formatted(names(sought), writer.table().name(), old.delta(), cause))
+        .with(IsochronException.Field.HINT, Undo.byHand(old.delta()));
+  }
+
+  private static String names(List<Column> columns) {
+    return columns.stream().map(Column::name).collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  /** Gives the writer what makes today's rows those of {@link #withKeys}. */
+  void stage(LatestRows rows, Plan wanted, NewerColumns newer) {
+    List<Column> columns = columns();
+    List<Expr> values = ExprTrees.columns(wanted.types());
+    Plan marked = new Plan.Project(wanted, concat(values, List.of(Expr.Literal.TRUE)));
+    int width = columns.size() + 1;
+    Expr sameKey = alike(inputs(key, columns, 0), inputs(key, columns, width));
+    Plan pairs = new Plan.Join(Plan.JoinKind.FULL, marked, newer.rows(columns), sameKey);
+    Expr isSettled =
+        Exprs.coalesce(
+            List.of(new Expr.Input(width + columns.size(), DataType.BOOLEAN), Expr.Literal.FALSE));
+    Expr isRight = Exprs.and(List.of(alike(values, inputs(columns, columns, width)), isSettled));
+    Plan changes =
+        new Plan.Project(
+            new Plan.Filter(pairs, Exprs.not(isRight)),
+            concat(ExprTrees.columns(marked.types()), inputs(key, columns, width)));
+
+    ChangeLayout ofKeys = writer.layout(key);
+    ChangeLayout ofKeyed = writer.layout(columns);
+    ChangeLayout ofUnkeyed = writer.layout(known());
+    rows.run(changes)
+        .drain(
+            batch -> {
+              for (Fate fate : Fate.values()) {
+                Rows some =
+                    new Selection(batch.count()).keep(row -> fate(batch, row) == fate).of(batch);
+                if (some.count() == 0) {
+                  continue;
+                }
+                switch (fate) {
+                  case GOES ->
+                      writer.vacate(
+                          ofKeys.asNewRows(
+                              ofKeys.arrange(
+                                  some.columnRange(width, some.width()), ColumnIds.DELETE)));
+                  case CHANGES -> writer.add(upserts(ofKeyed, some));
+                  case RETURNS -> writer.insertInPlace(upserts(ofKeyed, some));
+                  case NEEDS_KEY -> writer.insertInPlace(upserts(ofUnkeyed, some));
+                }
+              }
+            });
+  }
+
+  private enum Fate {
+    GOES,
+    CHANGES,
+    RETURNS,
+    NEEDS_KEY
   }
 
   /**
-   * Today's rows, and a number that is 0 for those which may not be paired. Of one identity, a row
-   * with an old row's values comes first, and then the one that has stood longest.
+   * For an old row, a mark that there is one, and the key of today's row. Either may be missing.
    */
-  private Plan candidates(Plan wanted, Expr mayBeOld, List<Column> identity) {
-    Table table = writer.table();
-    List<Column> all = table.schema().columns();
-    Plan rows =
-        new Plan.TableScan(
-            TableRef.current(table.id(), table.name(), table.schema()),
-            Stream.<ScanColumn>concat(
-                    all.stream().map(ScanColumn::of), Stream.of(ScanColumn.Hidden.SYS_FROM))
-                .toList());
-    List<Expr> order = new ArrayList<>(List.of(ExprTrees.columns(rows.types()).getLast()));
-    order.addAll(inputs(key, all, 0));
-    if (!identity.equals(shared)) {
-      rows = markingWanted(rows, wanted);
-      order.addFirst(ExprTrees.columns(rows.types()).getLast());
+  private Fate fate(Rows changes, int row) {
+    int mark = shared.size() + fixed.size() + sought.size();
+    if (changes.column(mark).isNull(row)) {
+      return Fate.GOES;
+    } else if (!changes.column(mark + 1).isNull(row)) {
+      return Fate.CHANGES;
     }
-    List<Expr> groups = new ArrayList<>(inputs(identity, all, 0));
-    if (!mayBeOld.equals(Expr.Literal.TRUE)) {
-      groups.add(mayBeOld);
-    }
-    Plan numbered = numbered(rows, groups, order);
-    List<Expr> values = new ArrayList<>(inputs(all, all, 0));
-    values.add(
-        new Expr.Case(
-            List.of(mayBeOld),
-            List.of(ExprTrees.columns(numbered.types()).getLast()),
-            Expr.Literal.of(DataType.BIGINT, 0)));
-    return new Plan.Project(numbered, values);
+    return changes.column(mark - 1).isNull(row) ? Fate.NEEDS_KEY : Fate.RETURNS;
   }
 
-  /** Today's rows with more columns, of which the last is NULL unless an old row is alike. */
-  private Plan markingWanted(Plan today, Plan wanted) {
-    List<Expr> shown =
-        new ArrayList<>(ExprTrees.map(inputs(shared, shared, 0), RebuiltRestore::asShown));
-    shown.add(Expr.Literal.TRUE);
-    Plan marks = Plan.Aggregate.distinct(new Plan.Project(wanted, shown));
-    List<Expr> old = ExprTrees.columns(marks.types());
-    List<Expr> now = inputs(shared, writer.table().schema().columns(), 0);
-    List<Expr> alike =
-        IntStream.range(0, shared.size())
-            .mapToObj(
-                i ->
-                    Exprs.compare(
-                        Comparison.NOT_DISTINCT,
-                        RebuiltRestore.asShown(now.get(i)),
-                        ExprTrees.shift(old.get(i), today.types().size())))
-            .toList();
-    return new Plan.Join(Plan.JoinKind.LEFT, today, marks, Exprs.and(alike));
+  private static Batch upserts(ChangeLayout layout, Rows rows) {
+    return layout.asNewRows(layout.arrange(rows, ColumnIds.UPSERT));
   }
 
   /** Numbers the rows of each identity, of which there may be several. */
   private static Plan numbered(Plan rows, List<Expr> identity, List<Expr> order) {
     return new Plan.Window(
         rows,
-        ExprTrees.map(identity, RebuiltRestore::asShown),
+        ExprTrees.map(identity, OldRows::asShown),
         order.stream().map(SortKey::ascending).toList(),
         List.of(
             Functions.window(
                 "row_number", List.of(), Expr.Literal.TRUE, WindowCall.Frame.DEFAULT)));
   }
 
-  private Expr alike(List<Column> columns, Expr sameNumber) {
-    List<Expr> old = inputs(columns, shared, 0);
-    List<Expr> now = inputs(columns, writer.table().schema().columns(), shared.size() + 1);
-    List<Expr> conditions = new ArrayList<>(List.of(sameNumber));
-    for (int i = 0; i < columns.size(); i++) {
-      conditions.add(RebuiltRestore.alike(Comparison.NOT_DISTINCT, old.get(i), now.get(i)));
-    }
-    return Exprs.and(conditions);
+  private static Expr alike(List<Expr> some, List<Expr> others) {
+    return Exprs.and(
+        IntStream.range(0, some.size())
+            .mapToObj(i -> OldRows.alike(Comparison.NOT_DISTINCT, some.get(i), others.get(i)))
+            .toList());
   }
 
   private static List<Expr> inputs(List<Column> columns, List<Column> among, int first) {
@@ -155,28 +258,7 @@ final class PairedRows {
         .toList();
   }
 
-  void write(Rows rows) {
-    Rows gone = having(rows, false, true);
-    if (gone.count() > 0) {
-      Rows keys = gone.columnRange(shared.size() + newKey.size(), rows.width() - 2);
-      writer.vacate(ofKeys.asNewRows(ofKeys.arrange(keys, ColumnIds.DELETE)));
-    }
-    Rows paired = having(rows, true, true);
-    if (paired.count() > 0) {
-      writer.add(ofPaired.asNewRows(ofPaired.arrange(paired, ColumnIds.UPSERT)));
-    }
-    Rows missing = having(rows, true, false);
-    if (missing.count() > 0) {
-      writer.insertInPlace(ofMissing.asNewRows(ofMissing.arrange(missing, ColumnIds.UPSERT)));
-    }
-  }
-
-  private static Rows having(Rows rows, boolean old, boolean today) {
-    return new Selection(rows.count())
-        .keep(
-            row ->
-                rows.column(rows.width() - 2).isNull(row) != old
-                    && rows.column(rows.width() - 1).isNull(row) != today)
-        .of(rows);
+  private static <T> List<T> concat(List<T> some, List<T> more) {
+    return Stream.concat(some.stream(), more.stream()).toList();
   }
 }

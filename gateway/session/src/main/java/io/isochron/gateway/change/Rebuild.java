@@ -54,7 +54,14 @@ final class Rebuild {
         Stream.concat(old.constraints().stream(), Stream.of(key)).toList();
     run(
         held,
-        new Schema(columns, key.columns(), 0, old.defaults(), constraints, old.shards())
+        new Schema(
+                columns,
+                key.columns(),
+                0,
+                old.defaults(),
+                constraints,
+                old.shards(),
+                old.fillings())
             .withColumns(columns),
         Map.of(),
         false);

@@ -14,6 +14,7 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Filling;
 import io.isochron.core.schema.KeyCodec;
 import io.isochron.core.schema.Schema;
 import io.isochron.core.schema.StoredExpression;
@@ -112,6 +113,11 @@ final class Retyping {
       Map<Integer, Expr> values = new HashMap<>();
       for (Conversion it : all) {
         schema = schema.withColumnReplaced(it.of.old, it.column);
+        Filling was = schema.fillings().get(it.column.id());
+        if (was != null) {
+          Filling now = Fillings.converted(held.session(), held.schema(), it.of.old, was, it.value);
+          schema = schema.withFilling(it.column, now);
+        }
         values.put(it.column.id(), it.value);
       }
       Rebuild.run(held, schema, values, false);

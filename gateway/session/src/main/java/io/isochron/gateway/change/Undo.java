@@ -21,6 +21,7 @@ import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.constraint.Checks;
 import io.isochron.gateway.read.Cells;
 import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.PastEvents;
 import io.isochron.gateway.read.Queries;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.SearchPath;
@@ -40,9 +41,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** RESTORE TABLE and REVERT DELTA: ordinary writes, whose changes come from history. They block. */
@@ -54,13 +55,21 @@ public final class Undo {
           new ResultColumn("changed_by", DataType.BIGINT));
 
   /** One shard's share of the work, and the columns in which its rows are compared. */
-  private record Part(TableAccess history, int shard, long through, List<Integer> compared) {
+  private record Part(
+      TableAccess history, int shard, long through, List<Column> shared, NewerColumns newer) {
     Inverse open() {
-      int[] values = compared.stream().mapToInt(Integer::intValue).toArray();
-      int[] ids = ColumnIds.union(values, ColumnIds.SYS_FROM, ColumnIds.KEY, ColumnIds.SYS_TO);
+      Schema today = history.table().schema();
+      int[] values =
+          shared.stream().filter(it -> !today.isKey(it)).mapToInt(Column::id).sorted().toArray();
+      int[] ids =
+          ColumnIds.union(
+              ColumnIds.union(values, newer.ids()),
+              ColumnIds.SYS_FROM,
+              ColumnIds.KEY,
+              ColumnIds.SYS_TO);
       Scan changed =
           new Scan(history.first(), history.last(), true, ids, KeyRange.ALL, List.of(), true);
-      return new Inverse(history.rows(shard, changed), history.first(), through, values);
+      return new Inverse(history.rows(shard, changed), history.first(), through, values, newer);
     }
   }
 
@@ -99,12 +108,18 @@ public final class Undo {
           "tag \"%s\" is not for table \"%s\"; see sys.tags, or restore TO DELTA"
               .formatted(tag, table.name()));
     }
-    try (var _ = session.cluster().reads().holdHistory(Stream.of(past, table).distinct())) {
+    try (var _ =
+        session
+            .cluster()
+            .reads()
+            .holdHistory(whole.generations().stream().dropWhile(it -> it.id() != past.id()))) {
+      OldRows old = new OldRows(whole, delta);
+      EarlierRestores earlier = new EarlierRestores(new PastEvents(session, undo.state), old);
       long rows =
           past.id() == table.id()
-              ? undo.stage(table, delta, Long.MAX_VALUE)
-              : undo.stageAcross(whole, delta);
-      undo.finish("restore_table", table.name(), "to delta " + delta);
+              ? undo.stage(table, delta, Long.MAX_VALUE, earlier)
+              : undo.stageAcross(old, earlier);
+      undo.finish(EarlierRestores.event(table.name(), delta));
       return new Result.Completed("RESTORE " + rows);
     }
   }
@@ -120,9 +135,10 @@ public final class Undo {
       session.transaction().lock(tables.stream().map(Table::id).toList(), session.settings());
       tables.forEach(table -> undo.stageRevert(table, write));
       undo.finish(
-          "revert_delta",
-          tables.stream().map(Table::name).collect(Collectors.joining(",")),
-          "delta " + delta);
+          AuditEvent.of(
+              "revert_delta",
+              tables.stream().map(Table::name).collect(Collectors.joining(",")),
+              "delta " + delta));
     } catch (RuntimeException e) {
       history.close();
       throw e;
@@ -130,9 +146,9 @@ public final class Undo {
     return Queries.result(session, SKIPPED_COLUMNS, undo.new SkippedKeys(history));
   }
 
-  private void finish(String kind, String object, String detail) {
+  private void finish(AuditEvent action) {
     Checks.afterStatement(session);
-    session.transaction().describe(AuditEvent.of(kind, object, detail), session.settings());
+    session.transaction().describe(action, session.settings());
   }
 
   private DeltaRecord revertible(long delta) {
@@ -208,14 +224,14 @@ public final class Undo {
   /**
    * Undoes a table's deltas after one and up to another, and returns how many rows that changes.
    */
-  private long stage(Table table, long after, long through) {
-    return write(table, writer -> stage(writer, after, through));
+  private long stage(Table table, long after, long through, Supplier<List<Long>> earlier) {
+    return write(table, writer -> stage(writer, after, through, earlier));
   }
 
   /** The rows that a table's name had before the delta must be its own, or they would be lost. */
   private void stageRevert(Table table, DeltaRecord write) {
     long before = state.gaps().before(write.delta(), 1);
-    if (stage(table, before, write.delta()) == 0) {
+    if (stage(table, before, write.delta(), List::of) == 0) {
       return;
     }
     Takeovers takeovers = new Takeovers(session, state, write);
@@ -231,38 +247,30 @@ public final class Undo {
     }
   }
 
-  private long stageAcross(LogicalTable table, long delta) {
+  private long stageAcross(OldRows old, EarlierRestores earlier) {
     return write(
-        table.latest(),
+        old.whole().latest(),
         writer -> {
           writer.requireUnchanged();
-          new RebuiltRestore(session, writer.table(), table, delta).stage(writer);
+          new RebuiltRestore(session, writer, old, earlier).stage();
         });
   }
 
-  private void stage(TableWriter writer, long after, long through) {
+  private void stage(TableWriter writer, long after, long through, Supplier<List<Long>> earlier) {
     TableAccess history = writer.since(after);
     Schema then = history.table().schemaAt(after);
     requireNoneReplaced(history.table(), then, after);
-    int[] kept = ColumnIds.union(then.valueIds(), ColumnIds.KEY, ColumnIds.OP);
     Schema today = history.table().schema();
     List<Column> shared = sharedColumns(today, then);
-    // A number or a token that a row drew as its column was added is no change to take back.
-    List<Integer> compared =
-        IntStream.of(today.valueIds())
-            .mapToObj(today::column)
-            .filter(
-                it -> shared.contains(it) || !ColumnDefaults.wasDrawn(it, List.of(history.table())))
-            .map(Column::id)
-            .toList();
+    NewerColumns newer = new NewerColumns(session, writer, shared, after, through, earlier);
     ChangeLayout layout = writer.layout(shared);
     for (int shard = 0; shard < history.table().shardCount(); shard++) {
       if (history.table().shards().get(shard).neededFor(through) > after) {
         stage(
-            new Part(history, shard, through, compared),
+            new Part(history, shard, through, shared, newer),
             changes ->
                 layout.inPieces(
-                    changes.project(kept),
+                    changes,
                     ChangeLayout.Locator.NOWHERE,
                     (piece, _) -> writer.add(layout.asNewRows(layout.requireNotNull(piece)))));
       }
@@ -321,9 +329,13 @@ public final class Undo {
                 .formatted(column.name(), table.name(), delta))
         .with(
             IsochronException.Field.HINT,
-            ("Write the old rows back with UPSERT INTO ... SELECT ... FOR SYSTEM_TIME AS OF DELTA"
-                    + " %d. To give the column its default instead, rename it first.")
-                .formatted(delta));
+            byHand(delta) + " To give the column its default instead, rename it first.");
+  }
+
+  /** The hint for an undo that is refused. */
+  static String byHand(long delta) {
+    return "Write the old rows back with UPSERT INTO ... SELECT ... FOR SYSTEM_TIME AS OF DELTA %d."
+        .formatted(delta);
   }
 
   private static List<Column> sharedColumns(Schema today, Schema then) {

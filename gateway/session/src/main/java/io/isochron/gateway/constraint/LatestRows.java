@@ -114,14 +114,27 @@ public final class LatestRows implements AutoCloseable {
     return new Plan.TableScan(reference(table), columns.stream().map(ScanColumn::of).toList());
   }
 
+  /** A committed delta's rows, which no change of the write shows in. */
+  public static Plan scanAt(Table table, long delta, List<Column> columns) {
+    List<Expr> at = List.of(Expr.Literal.of(DataType.BIGINT, delta));
+    return new Plan.TableScan(
+        new TableRef(
+            table.id(), table.name(), table.schemaAt(delta), TableRef.Period.AS_OF_DELTA, at),
+        columns.stream().map(ScanColumn::of).toList());
+  }
+
   private static TableRef reference(Table table) {
     return TableRef.current(table.id(), table.name(), table.schema());
   }
 
   TableAccess committed(Table table) {
     long delta = view.committed().lastDelta();
+    return at(view.readableAt(table, delta), delta);
+  }
+
+  private TableAccess at(Table table, long delta) {
     ReadOptions anyEngine = new ReadOptions(null, session.settings().maxWait());
-    return new TableAccess(session, view.readableAt(table, delta), delta, delta, anyEngine);
+    return new TableAccess(session, table, delta, delta, anyEngine);
   }
 
   /** Null if the write has not changed the table. */
@@ -140,18 +153,6 @@ public final class LatestRows implements AutoCloseable {
     return run(plan, Map.of(), this::overlaid);
   }
 
-  /** Reads one table at a delta, and the others without the write's changes. */
-  public RowCursor run(Plan plan, Table past, long delta) {
-    ReadOptions anyEngine = new ReadOptions(null, session.settings().maxWait());
-    return run(
-        plan,
-        Map.of(),
-        table ->
-            table.id() == past.id()
-                ? new TableAccess(session, past, delta, delta, anyEngine)
-                : committed(table));
-  }
-
   private RowCursor run(
       Plan plan, Map<String, Supplier<RowCursor>> views, Function<Table, OpenTable> tables) {
     return run(Query.prepare(plan), Parameters.NONE, views, tables);
@@ -166,7 +167,10 @@ public final class LatestRows implements AutoCloseable {
         new GivenRows(session, parameters, views) {
           @Override
           public OpenTable open(TableRef reference, long[] arguments) {
-            return tables.apply(table(reference.id()));
+            Table table = table(reference.id());
+            return reference.period() == TableRef.Period.AS_OF_DELTA && view.stored(table) != null
+                ? at(table, arguments[0])
+                : tables.apply(table);
           }
         });
   }

@@ -29,7 +29,8 @@ public final class HiddenKeys {
             0,
             schema.defaults(),
             others,
-            schema.shards())
+            schema.shards(),
+            schema.fillings())
         .withDefault(
             key,
             null,

@@ -6,20 +6,26 @@ import io.isochron.gateway.session.SessionState;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Searches the events of a state, which alone remember a table that has been purged. It blocks. */
 public record PastEvents(SessionState session, CatalogState state) {
   /** The first that passes a test, from those of a delta on. */
   public Optional<EventRecord> firstFrom(long delta, Predicate<EventRecord> test) {
-    for (long after = lastBefore(delta); after < state.audit().lastEvent(); ) {
-      for (EventRecord event : pageAfter(after)) {
-        if (test.test(event)) {
-          return Optional.of(event);
-        }
-        after = event.number();
-      }
-    }
-    return Optional.empty();
+    return from(delta).filter(test).findFirst();
+  }
+
+  /** Those from a delta on, fetched a page at a time as they are needed. */
+  public Stream<EventRecord> from(long delta) {
+    return Stream.iterate(
+            pageUnlessLast(lastBefore(delta)),
+            page -> !page.isEmpty(),
+            page -> pageUnlessLast(page.getLast().number()))
+        .flatMap(List::stream);
+  }
+
+  private List<EventRecord> pageUnlessLast(long number) {
+    return number < state.audit().lastEvent() ? pageAfter(number) : List.of();
   }
 
   private long lastBefore(long delta) {

@@ -1,0 +1,12 @@
+# `RESTORE` blanked or kept values by guessing from defaults
+
+**Found by** a model's review of the design, and a model's fuzzer.
+
+**How it showed.** One transaction added a random token and dropped its default: a restore set every token to NULL. After a tenant's default had changed, it deleted
+the old row and kept another tenant's. A second restore to the same delta drew a serial again. `REVERT` shared the first fault.
+
+**Cause.** How a column had been filled was read from its default at the end of the delta that added it, or from today's.
+
+**Fix.** [The catalog records it, and rows are paired by history](../column-fillings.md).
+
+**Tests.** `FillingsTest`, `RandomRestoresTest`.
