@@ -97,6 +97,15 @@ public final class Alterations {
             session, new Statement.RenameIndex(statement.table(), false, to));
       }
     }
+    if (alteration instanceof Alteration.TruncateHistory && !state.hasRelation(name)) {
+      Table dropped = ReadRules.everNamed(state, name).reduce((_, later) -> later).orElse(null);
+      if (dropped != null) {
+        session.rights(state).require(Right.OWNER, dropped);
+        ReadRules.requireAsRead(session, state, statement.table(), dropped);
+        new Alterations(session, view, dropped).run(step);
+        return new Result.Completed(TAG);
+      }
+    }
     if (!statement.ifExists() || state.table(name, state.lastDelta()).isPresent()) {
       Table table = ReadRules.toDefine(session, state, statement.table());
       session.rights(state).require(Right.OWNER, table);
@@ -154,7 +163,8 @@ public final class Alterations {
       }
       case Alteration.TruncateHistory(long floor) -> {
         view.committed().requireCommitted(floor);
-        Definitions.submit(session, new Command.RaiseFloor(table.id(), floor));
+        long reached = table.droppedAt() == 0 ? floor : Math.min(floor, table.droppedAt());
+        Definitions.submit(session, new Command.RaiseFloor(table.id(), reached));
       }
     }
   }
