@@ -33,7 +33,7 @@ class ReleasedFormatsTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void crashedDataFoldersGiveTheSameAnswersOnEveryEngineAndTakeNewWrites(int format)
       throws Exception {
     LocalCluster cluster = create(folder);
@@ -55,7 +55,7 @@ class ReleasedFormatsTest {
             .allMatch(it -> it.endsWith("t"));
       }
       checkThatItsBackupGoesOn(cluster, format);
-      checkThatItIsUpgradedOnlyNow(cluster);
+      checkThatItIsUpgradedOnlyNow(cluster, format);
       cluster.down();
       isochron(cluster, "cluster", "up");
       // The answers at the last recorded delta are of the present, which has changed.
@@ -66,7 +66,7 @@ class ReleasedFormatsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void aBackupRestoresToTheSameAnswersOnEveryEngine(int format) throws Exception {
     unpack(format);
     LocalCluster cluster = create(folder.resolve("restored"));
@@ -88,12 +88,14 @@ class ReleasedFormatsTest {
     return folder.resolve("backup").toString();
   }
 
-  private static void checkThatItIsUpgradedOnlyNow(LocalCluster cluster) throws Exception {
+  private static void checkThatItIsUpgradedOnlyNow(LocalCluster cluster, int format)
+      throws Exception {
     isochron(cluster, "cluster", "upgrade");
     try (Client client = new Client(cluster.connection().connect(0))) {
       assertThat(client.rows("SELECT detail FROM sys.events WHERE kind = 'upgrade'"))
           .containsExactly(
-              "from version %d to %d".formatted(Format.OLDEST_WRITTEN, Format.CURRENT));
+              "from version %d to %d"
+                  .formatted(Math.max(format, Format.OLDEST_WRITTEN), Format.CURRENT));
     }
   }
 
