@@ -690,9 +690,13 @@ class IncrementalBackupTest extends OnCluster {
         wanted,
         (_, copy) -> {
           for (String table : tables) {
-            assertThat(copy.number("INSERT INTO %s (x) VALUES (0) RETURNING no".formatted(table)))
-                .as(table)
-                .isGreaterThan(9000);
+            String insert = "INSERT INTO %s (x) VALUES (0) RETURNING no".formatted(table);
+            if (!table.equals("dropped")) {
+              assertThatThrownBy(() -> copy.number(insert)).hasMessageContaining("too narrow");
+              copy.run(
+                  "SELECT setval('%1$s_no_seq', last_value) FROM %1$s_no_seq".formatted(table));
+            }
+            assertThat(copy.number(insert)).as(table).isGreaterThan(9000);
           }
         });
   }

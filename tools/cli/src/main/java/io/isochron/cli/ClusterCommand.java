@@ -1,5 +1,6 @@
 package io.isochron.cli;
 
+import io.isochron.backup.StoppedSequences;
 import io.isochron.catalog.Command.Upgrade;
 import io.isochron.catalog.raft.Recovery;
 import io.isochron.catalog.wire.UpgradeOutlook;
@@ -210,6 +211,9 @@ final class ClusterCommand {
       reviewed.forget();
     }
     System.out.println("recovered");
+    try (Operator operator = new Operator(place.file())) {
+      StoppedSequences.warnings(operator).forEach(ClusterCommand::tell);
+    }
   }
 
   @Command(description = "Makes a standby take writes. It says first what could be lost.")

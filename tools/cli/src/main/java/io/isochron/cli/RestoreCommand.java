@@ -4,6 +4,7 @@ import io.isochron.backup.BackupLocation;
 import io.isochron.backup.Formation;
 import io.isochron.backup.Restore;
 import io.isochron.backup.RestorePoint;
+import io.isochron.backup.StoppedSequences;
 import io.isochron.client.Operator;
 import io.isochron.config.ClusterConfig;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ final class RestoreCommand implements Runnable {
       try (Operator operator = new Operator(cluster.target.file(), ClusterCommand::tell)) {
         point.finish(operator, ClusterCommand::tell);
         restore.awaitCopies(operator, cluster.limit());
+        StoppedSequences.warnings(operator).forEach(ClusterCommand::tell);
       }
       new Formation(cluster.target.file()).end();
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.backup.Backup;
 import io.isochron.backup.Formation;
 import io.isochron.backup.Restore;
+import io.isochron.backup.StoppedSequences;
 import io.isochron.backup.standby.FormerColdFiles;
 import io.isochron.backup.standby.NotedConsumer;
 import io.isochron.backup.standby.Promotion;
@@ -377,6 +378,7 @@ final class StandbyCommand implements Runnable {
       local.ifPresent(it -> it.standbyWatcher().retire());
       keepSnapshotsUnless(requireNonNull(reportOf(file).site().promotion()).theirs()::covers, file);
       tidy(file);
+      StoppedSequences.warnings(operator).forEach(ClusterCommand::tell);
     }
   }
 }

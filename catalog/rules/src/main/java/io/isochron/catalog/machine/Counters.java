@@ -27,13 +27,17 @@ final class Counters {
   /** A skip takes at most one part in so many of the numbers that are left. */
   private static final int PARTS_OF_THE_REST = 16;
 
+  /** A sequence that cannot spare so many, out of half of those, is in doubt until it is set. */
+  private static final long LEAST_SKIPPED = 100_000_000;
+
   private Counters() {}
 
   /** Returns the id of a new counter, which stands at a number. */
-  static int create(Draft draft, long at, boolean isCalled) {
+  static int create(Draft draft, long at, boolean isCalled, boolean isInDoubt) {
     Sequences all = draft.sequences;
     int id = all.lastId() + 1;
-    Sequences.Counter counter = new Sequences.Counter(at, isCalled, draft.branchOf());
+    Sequences.Counter counter =
+        new Sequences.Counter(at, isCalled, draft.branchOf(), isInDoubt, false);
     draft.sequences =
         new Sequences(all.byName(), Draft.persistent(all.counters()).plus(id, counter), id);
     return id;
@@ -43,6 +47,11 @@ final class Counters {
     Sequence sequence = take.sequence();
     Sequence.Options options = sequence.options();
     Sequences.Counter counter = counterOf(draft, sequence, take.write());
+    if (counter.isInDoubt()) {
+      throw SqlState.SEQUENCE_EXHAUSTED.error(
+          "nextval: sequence \"%s\" may have given out numbers that a restore, a recovery or a failover has lost, and is too narrow to skip them; setval() it to the last number in use"
+              .formatted(sequence.name()));
+    }
     long first = counter.last();
     if (counter.isCalled() && options.stepsBetween(first, options.end()) > 0) {
       first += options.increment();
@@ -55,14 +64,14 @@ final class Counters {
                   options.increment() > 0 ? "maximum" : "minimum", sequence.name(), options.end()));
     }
     long last = first + (options.available(first, take.count()) - 1) * options.increment();
-    put(draft, sequence, last, true);
+    put(draft, sequence, last, true, false);
     draft.answer = first;
   }
 
   static void set(Draft draft, Command.SetCounter set) {
     Sequence sequence = set.sequence();
     Sequences.Counter old = counterOf(draft, sequence, set.write());
-    put(draft, sequence, set.value(), set.isCalled());
+    put(draft, sequence, set.value(), set.isCalled(), false);
     if (draft.entryFormat >= 4 && wentBack(sequence, old, draft.sequences.counterOf(sequence))) {
       // The event gives this a place in the stream, before which a restore needs the old counter.
       draft.recorder.add(
@@ -79,12 +88,19 @@ final class Counters {
   }
 
   /** The counters that have been dropped or set back, as they were. */
-  static Map<Integer, Sequences.Counter> lostBetween(Sequences before, Sequences after) {
+  static Map<Integer, Sequences.Counter> lostBetween(
+      Sequences before, Sequences after, int format) {
     Map<Integer, Sequences.Counter> lost = new TreeMap<>();
+
     for (Sequence sequence : before.byName().values()) {
       Sequences.Counter now = after.counters().get(sequence.counter());
       if (now == null || wentBack(sequence, before.counterOf(sequence), now)) {
-        lost.put(sequence.counter(), before.counterOf(sequence));
+        Sequences.Counter old = before.counterOf(sequence);
+        boolean isFinal = format >= 5 && now == null && after.find(sequence.id()).isEmpty();
+        lost.put(
+            sequence.counter(),
+            new Sequences.Counter(
+                old.last(), old.isCalled(), old.madeBy(), old.isInDoubt(), isFinal));
       }
     }
     return lost;
@@ -122,10 +138,11 @@ final class Counters {
                         .anyMatch(it -> it.counter() != sequence.counter()));
   }
 
-  private static void put(Draft draft, Sequence sequence, long last, boolean isCalled) {
+  private static void put(
+      Draft draft, Sequence sequence, long last, boolean isCalled, boolean isInDoubt) {
     Sequences all = draft.sequences;
     Sequences.Counter counter =
-        new Sequences.Counter(last, isCalled, all.counterOf(sequence).madeBy());
+        new Sequences.Counter(last, isCalled, all.counterOf(sequence).madeBy(), isInDoubt, false);
     draft.sequences =
         all.withCounters(Draft.persistent(all.counters()).plus(sequence.counter(), counter));
   }
@@ -149,7 +166,9 @@ final class Counters {
     draft.sequences = all.withCounters(Draft.persistent(all.counters()).minusAll(unused));
   }
 
-  /** Moves each sequence past the numbers that lost entries may have given out. */
+  /**
+   * Moves each sequence past the numbers that lost entries may have given out, or else stops it.
+   */
   static void skipLost(Draft draft, long lostMicros) {
     for (Sequence sequence : draft.sequences.byName().values()) {
       Sequence.Options options = sequence.options();
@@ -158,7 +177,20 @@ final class Counters {
       long steps =
           Math.min(
               SKIPPED + SKIPPED_A_MICROSECOND * Math.max(0, lostMicros), left / PARTS_OF_THE_REST);
-      put(draft, sequence, counter.last() + steps * options.increment(), counter.isCalled());
+      boolean isInDoubt = false;
+      if (draft.entryFormat >= 5
+          && steps < LEAST_SKIPPED
+          && !options.cycles()
+          && !counter.isFinal()) {
+        isInDoubt = left / 2 < LEAST_SKIPPED;
+        steps = isInDoubt ? 0 : LEAST_SKIPPED;
+      }
+      put(
+          draft,
+          sequence,
+          counter.last() + steps * options.increment(),
+          counter.isCalled(),
+          isInDoubt || counter.isInDoubt());
     }
   }
 

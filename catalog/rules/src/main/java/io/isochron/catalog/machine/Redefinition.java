@@ -58,7 +58,9 @@ public record Redefinition(
     boolean isByUser = step.events().stream().anyMatch(it -> it.user() != null);
     Edits edits = Diffs.between(before, after, delta, isFormat4 && isByUser);
     Map<Integer, Sequences.Counter> former =
-        isFormat4 ? Counters.lostBetween(before.sequences(), after.sequences()) : Map.of();
+        isFormat4
+            ? Counters.lostBetween(before.sequences(), after.sequences(), before.formatVersion())
+            : Map.of();
     if (edits.equals(Edits.NONE) && former.isEmpty()) {
       return Bytes.EMPTY;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.state.Sequence;
+import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ final class SequenceRules {
     if (draft.sequences.byName().size() >= MOST) {
       throw SqlState.LIMIT_EXCEEDED.error("there are " + MOST + " sequences; drop some first");
     }
-    int id = Counters.create(draft, create.options().start(), false);
+    int id = Counters.create(draft, create.options().start(), false, false);
     put(
         draft,
         new Sequence(id, create.name(), create.options(), id, existing(draft, create.ownedBy())));
@@ -46,9 +47,10 @@ final class SequenceRules {
     }
     int counter = old.counter();
     if (alter.restart() != null) {
-      counter = Counters.create(draft, at, false);
+      counter = Counters.create(draft, at, false, false);
     } else if (draft.entryFormat >= 4 && !options.equals(old.options())) {
-      counter = Counters.create(draft, at, draft.sequences.counterOf(old).isCalled());
+      Sequences.Counter former = draft.sequences.counterOf(old);
+      counter = Counters.create(draft, at, former.isCalled(), former.isInDoubt());
     }
     remove(draft, old);
     put(

@@ -2,6 +2,8 @@ package io.isochron.catalog.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.core.bytes.Since;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -19,8 +21,24 @@ public record Sequences(Map<String, Sequence> byName, Map<Integer, Counter> coun
    *
    * @param isCalled whether {@code last} has been given out, or else is the next number
    * @param madeBy a write; while that is open, a savepoint of it may still need the counter
+   * @param isInDoubt whether lost entries may have given out later numbers
+   * @param isFinal whether it stood here as its sequence was dropped, so that none can have
    */
-  public record Counter(long last, boolean isCalled, long madeBy) {}
+  public record Counter(
+      long last,
+      boolean isCalled,
+      long madeBy,
+      @Since(5) boolean isInDoubt,
+      @Since(5) boolean isFinal) {}
+
+  /** The names of those that give no number until they are set, in order. */
+  public List<String> inDoubt() {
+    return byName.values().stream()
+        .filter(it -> counterOf(it).isInDoubt())
+        .map(Sequence::name)
+        .sorted()
+        .toList();
+  }
 
   public Optional<Sequence> find(int id) {
     return byName.values().stream().filter(it -> it.id() == id).findAny();

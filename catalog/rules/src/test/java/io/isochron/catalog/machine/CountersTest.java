@@ -1,6 +1,7 @@
 package io.isochron.catalog.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
@@ -55,6 +56,28 @@ class CountersTest {
     Sequence sequence = create(DataType.BIGINT, Long.MAX_VALUE);
     assertThat(restoredAfter(120).sequences().counterOf(sequence).last())
         .isGreaterThan(restoredAfter(60).sequences().counterOf(sequence).last() + 60 * 15_000_000L);
+  }
+
+  @Test
+  void aSequenceThatIsTooNarrowToSkipGivesNoNumberUntilItIsSet() {
+    Sequence made = create(DataType.INTEGER, 99_999);
+    assertThat(restoredAfter(0).sequences().inDoubt()).containsExactly("s");
+    script.log(new Request.Recover(List.of(), List.of(), List.of(), 0, 1L << 50)).accepted();
+    script.restartFromSnapshot();
+    Sequence.Options wider = new Sequence.Options(DataType.INTEGER, 1, 1, 1, 999_999, 1, false);
+    script.submit(new Command.As("ada", new Command.AlterSequence(made, "s", wider, null, null)));
+    Sequence sequence = script.state().sequences().byName().get("s");
+    Command take = new Command.TakeNumbers(sequence, 0, 1);
+    assertThatThrownBy(() -> script.submit(take)).hasMessageContaining("too narrow");
+    script.submit(new Command.SetCounter(sequence, 0, 10_001, true));
+    assertThat(script.submit(take).answer()).isEqualTo(10_002);
+  }
+
+  @Test
+  void oneThatHasRoomSkipsAHundredMillion() {
+    Sequence sequence = create(DataType.INTEGER, 300_000_000);
+    assertThat(restoredAfter(0).sequences().inDoubt()).isEmpty();
+    assertThat(restoredAfter(0).sequences().counterOf(sequence).last()).isEqualTo(100_000_001);
   }
 
   private CatalogState restoredAfter(long seconds) {

@@ -190,6 +190,12 @@ class ReplayedDefinitionsTest extends OnTwoCatalogs {
     var page = standby.pageOf(primary, deltasAPage);
     standby.replay(page, page.batches().subList(0, 1));
     standby.submit(new SiteCommand.Promote(SiteCommand.Promote.Kind.FAILOVER, FAR));
+    // It is too narrow to skip, so the operator has it go on from where it stands.
+    var stands = standby.state().sequences().counterOf(sequence);
+    var _ =
+        standby
+            .attempt(new Command.SetCounter(sequence, 0, stands.last(), stands.isCalled()))
+            .accepted();
     return standby.attempt(new Command.TakeNumbers(sequence, 0, 1)).accepted().answer();
   }
 
