@@ -34,3 +34,28 @@ We kept the fold on the nodes, though the gateway's alone would be less code: it
 ## What stays for format 4
 
 A node still takes a first owner's settled rows after its seal, and leaves out surplus ones as it applies a commit. A read still refuses a part that follows such a gateway's merged rows.
+
+A node of format 4 that an interrupted `COMMIT` has sealed with derived rows refuses the next owner's. So during a rolling upgrade such a write may get 55000, with nothing saved.
+
+## Figures
+
+CPU-seconds of all nodes for a load of 3 million rows in four files, until every engine has applied it. One gateway, and the row, column and memory engines. Both builds ran side by side,
+each with three loads, at a load average of about 50. Stolen time was not recorded. Checkpoints fall into some samples, so only a large change would show.
+
+| Work | At 878c1505 | Now |
+| --- | --- | --- |
+| Whole rows | 4.5, 10.9, 8.1 | 5.3, 11.0, 5.7 |
+| Leaving out a column with a constant default | 10.2, 15.6, 20.6 | 10.0, 19.8, 18.9 |
+| Leaving out one with a computed default | 9.0, 14.1, 14.4 | 8.2, 10.6, 7.3 |
+| One transaction of 20,000 one-row statements that name other columns in turn, once | 38.6 | 44.7 |
+| The same, with `write_id()` before its `COMMIT`, once | 21.3 | 24.3 |
+
+A load of whole rows asks the catalog for a fresh state twice at its `COMMIT`, where it asked three times.
+
+A gateway was paused at a random point of `COMMIT`, and the write resumed with more statements or a late part. Of 394 writes, 247 were resumed in time, and all of those committed. Every engine equalled the model.
+With one gateway and one engine node of each release, 77 writes had no wrong row either, and 8 were refused.
+
+## Changes of some columns before `write_id()`
+
+They are merged with a part only if each has a stream of its own, which costs a chunk for each shard that it touches. So only the first 1,000 got one. Now 50,000 do, as many as a write may
+have patches. A write that ends unshared packs those that it has not yet sent together again. Beyond the limit `COMMIT` still gets 0A000 for a key that a part has changed too.

@@ -31,8 +31,7 @@ a last stream, where "the later change wins" does the rest. They add nothing to 
 - **An unshared write** needs no catalog entry for a stream: its own streams take negative ids.
 - **NOT NULL.** A row that is absent from the table may come whole from an earlier stream that is still running. So in a shared
   write the NULL is staged, and refused at the commit if nothing has replaced it.
-- **A late seal.** A stage now grows after it was sealed. A node that got the first seal late took its extra chunks for
-  damage and dropped them all; it now does so only when the number of chunks is right.
+- **A late seal.** A stage grew after it was sealed, which gave bugs until [the fold came before the one seal](final-rows.md).
 - **Up to 4,096 rows** still take plain lookups, so that a small statement stays one catalog entry.
 
 ## Figures
