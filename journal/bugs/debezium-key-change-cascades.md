@@ -8,6 +8,6 @@
 
 `pg_constraint` omits the foreign keys of tables that the user cannot see. So the gateway itself says whether a table's deletes reach that far (`ForeignKeyTies`, tested in `RolesTest`). A gateway of format 3 cannot.
 
-**Test.** `FeedsTest.aChangeOfKeySetsOffNoDeleteOfRowsThatTheSourceKeeps`.
-
 **Cost.** In such tables a change of key takes four statements and needs `SELECT`.
+
+**Since replaced.** A table that Debezium feeds [is a replica](../debezium-tables-are-replicas.md), and its foreign keys are not enforced. That ends this kind of bug, and the patches for it are gone.

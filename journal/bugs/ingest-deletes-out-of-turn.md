@@ -7,6 +7,6 @@ And where Kafka had compacted away the delete of a change of key, its tombstone 
 
 **Fix.** In a table whose delete actions reach far, deletes and changes of key keep their places among the other records (`SeriesOrder`). Such a tombstone counts as the delete that it stands for, so `ingest` stops if the row is still there.
 
-**Tests.** `MoveOrderTest.aDeleteThatReachesFarKeepsItsPlaceAmongTheLinesOfOtherSeries` and `DebeziumTest.suchATombstoneIsStillHalfOfAChangeOfKey`.
-
 **Cost.** With over 64 partitions, such a table takes more deltas where deletes and other records alternate.
+
+**Since replaced.** A table that Debezium feeds [is a replica](../debezium-tables-are-replicas.md), and its foreign keys are not enforced. That ends this kind of bug, and the patches for it are gone.

@@ -7,8 +7,6 @@
 **Fix.** `MoveOrder` pairs the halves before deltas are cut, and keeps lines back while one lacks its other. The `UPDATE` comes with the earlier half, so a delta may end anywhere.
 If the other half's row has earlier records still to come, as when 1 becomes 7 just after 7 has become 8, their partition goes first. The update takes large values along, so such tables need no history for them.
 
-**Left.** A create goes alone if its delete reaches Kafka over 3 s later, or lies beyond a bad record or 128 MB. `ingest` then stops at the delete, and loses nothing.
-
-**Tests.** `FeedsTest.soItDoesWhereverDeltasEnd`, and `MoveOrderTest`, which has random histories, batches and restarts.
-
 **Cost.** In such tables a half whose other was applied before a restart, or is gone, holds `ingest` up for 3 to 10 s.
+
+**Since replaced.** A table that Debezium feeds [is a replica](../debezium-tables-are-replicas.md), and its foreign keys are not enforced. That ends this kind of bug, and the patches for it are gone.

@@ -14,11 +14,7 @@ To make that unambiguous, the parent's `ingest` puts its changes of key and its 
 | The parent's change is a delete wherever all that it reaches has events | It would lose the rows of tables that are not ingested, and children's large values |
 | The parent's `ingest` stops if a child's key would change | It would stop at every such change, even with the child's topic level |
 
-**Left.** To go on by itself, `ingest` would need one order for the topics of related tables. The row still stays unnoticed if the user may not read both tables, if their history is gone,
-if the child's key includes a unique column of the parent and not its key, if parents only exchanged keys, or if the two events of the child's own change of key are read apart.
-
-**Tests.** `FeedsTest.ingestStopsWhereAParentsLaterChangeOfKeyHasTakenARowFromUnderItsEvent` and `itGoesOnWhereTheRowWasDeletedWithItsParentOrItsOwnEventsHaveCaughtUp`.
-`aChildsDeleteHoldsThoughItsParentsLaterChangeOfKeyWasIngestedFirst` and `thatDeleteDoesNotMissItsRowUnnoticedForAUserWhoCannotReadTheParent` are expected to fail.
-
 **Cost.** Such a child reads its history for each 500 deletes, and its parent takes a delta wherever deletes and changes of key alternate.
 It also stops where the miss would have done no harm, as when the source later inserts a row with the moved one's key.
+
+**Since replaced.** A table that Debezium feeds [is a replica](../debezium-tables-are-replicas.md), and its foreign keys are not enforced. That ends this kind of bug, and the patches for it are gone.

@@ -6,8 +6,4 @@
 
 **Fix.** Within a delta, moves go ahead of the upserts of other rows, which then share a statement (`KeyMoves.movesFirst`). Upserts from before the first move go back ahead of it if one of their rows is moved too.
 
-**Left.** The create still gets 23503 if it cannot share a statement with the event that mends it: in a table with a unique constraint, if either lacks large values, if the source changed over 1,000 keys at once, or if a delta ends between them.
-A move is also refused if a constraint ties the key to another row, as `NO ACTION` does, that the source changed with it. Nothing is lost.
-
-**Tests.** `FeedsTest.oneStatementOfTheSourceMayChangeTheKeysOfARowAndItsParent`, and `MoveOrderTest.anEarlierUpdateOfAMovedRowDoesNotPartTheCreates`.
-`FeedsTest.aDeltaMayEndWithinTheRenumberingOfATree` and `aTreeMayBeRenumberedByAStatementThatSetsTheReferencesItself` are expected to fail.
+**Since replaced.** A table that Debezium feeds [is a replica](../debezium-tables-are-replicas.md), and its foreign keys are not enforced. That ends this kind of bug, and the patches for it are gone.

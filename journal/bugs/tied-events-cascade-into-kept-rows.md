@@ -6,8 +6,4 @@
 
 **Fix.** Debezium's events then go by `ts_ns`, the time at which it made each (`EventTime`).
 
-**Left.** Events without that member keep the former order, and a tombstone that stands for a compacted delete goes first in its millisecond. With `message.timestamp.type=LogAppendTime` the timestamps are those of arrival, and still outrank `ts_ns`.
-A running `ingest` also cannot know of a record that is still on its way to another partition. A topic of one partition has none of these faults. Nor is there any order between topics.
-
-**Test.** `FeedsTest.eventsThatShareATimestampKeepTheOrderInWhichDebeziumMadeThem`.
-`aDeleteSparesRowsThatAnEarlierRecordInASlowerPartitionTookAway` and `aDeleteSparesRowsThatAnEarlierRecordOfAnotherTopicTookAway` are expected to fail.
+**Since replaced.** A table that Debezium feeds [is a replica](../debezium-tables-are-replicas.md), and its foreign keys are not enforced. That ends this kind of bug, and the patches for it are gone.

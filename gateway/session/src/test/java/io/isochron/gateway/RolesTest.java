@@ -154,21 +154,15 @@ class RolesTest extends WithUsers {
   }
 
   @Test
-  void aWriterLearnsHowFarItsDeletesReachInTablesThatItCannotSee() throws SQLException {
-    String far =
-        "SELECT count(*) FROM pg_catalog.isochron_relations WHERE deletes_reach_far AND oid = '#_p'::regclass";
-    one.run("CREATE TABLE #_p (id INT PRIMARY KEY, code INT UNIQUE); GRANT WRITE ON #_p TO #_ann");
-    one.run("CREATE TABLE #_c (id INT PRIMARY KEY, p INT REFERENCES #_p ON DELETE CASCADE)");
-    assertThat(ann.run(far)).isEqualTo("0");
-    for (String key : List.of("#_c ON DELETE CASCADE", "#_p (code) ON DELETE SET NULL")) {
-      one.run("CREATE TABLE #_g (n INT REFERENCES " + key + ")");
-      ann.run("BEGIN; LOCK TABLE #_p");
-      assertThat(ann.run("SELECT * FROM pg_catalog.isochron_relations"))
-          .doesNotContain(table + "_g");
-      assertThat(ann.run(far)).isEqualTo("1");
-      ann.run("ROLLBACK");
-      one.run("DROP TABLE #_g");
-      assertThat(ann.run(far)).isEqualTo("0");
-    }
+  void aWriterLearnsOfForeignKeysInTablesThatItCannotSee() throws SQLException {
+    String tied = "SELECT count(*) FROM pg_class WHERE relhastriggers AND oid = '#_p'::regclass";
+    one.run("CREATE TABLE #_p (id INT PRIMARY KEY); GRANT WRITE ON #_p TO #_ann");
+    one.run("CREATE TABLE #_c (p INT REFERENCES #_p NOT ENFORCED)");
+    assertThat(ann.run(tied)).isEqualTo("0");
+    one.run("CREATE TABLE #_g (p INT REFERENCES #_p)");
+    ann.run("BEGIN; LOCK TABLE #_p");
+    assertThat(ann.run("SELECT relname FROM pg_class")).doesNotContain(table + "_g");
+    assertThat(ann.run(tied)).isEqualTo("1");
+    ann.run("ROLLBACK");
   }
 }

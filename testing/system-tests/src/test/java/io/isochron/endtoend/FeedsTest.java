@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -56,7 +57,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands {@code follow} and {@code ingest}, with a real broker. */
 class FeedsTest extends OnCluster {
@@ -67,7 +67,6 @@ class FeedsTest extends OnCluster {
   private final List<Process> started = new ArrayList<>();
   private KafkaServer kafka;
   private Path folder;
-  private int changesOfKey;
 
   @BeforeAll
   void startKafka(@TempDir Path scratch) throws IOException {
@@ -393,291 +392,110 @@ class FeedsTest extends OnCluster {
     assertThat(first.rows("TABLE split")).containsExactly("2,x");
   }
 
-  @Test
-  void aChangeOfKeySetsOffNoDeleteOfRowsThatTheSourceKeeps() throws Exception {
-    first.run(
-        "CREATE TABLE depot (id INT PRIMARY KEY, body INT REFERENCES depot ON UPDATE CASCADE ON DELETE CASCADE)",
-        "INSERT INTO depot VALUES (1, NULL), (2, 1)");
-    produce("depot", 0, List.of(EVENT.formatted("c", "after", 3, 2, 0)));
-    produce("depot", 0, List.of(EVENT.formatted("d", "before", 1, null, 1)), "__debezium.newkey");
-    produce("depot", 0, List.of(EVENT.formatted("c", "after", 7, null, 1)), "__debezium.oldkey");
-    String ingest = "ingest depot --from kafka:/depot --format debezium --once --interval 1min";
-    run(ingest + " --max-records 2").succeeded();
-    assertThat(first.rows("TABLE depot")).hasSize(3).contains("2,7", "3,2");
-
-    produce("depot", 0, List.of(EVENT.formatted("c", "after", 8, null, 2)), "__debezium.oldkey");
-    produce("depot", 1, List.of(EVENT.formatted("d", "before", 7, null, 2)), "__debezium.newkey");
-    run(ingest).succeeded();
-    produce("depot", 0, List.of(EVENT.formatted("d", "before", 8, null, 3)), "__debezium.newkey");
-    assertThat(run(ingest).failed()).contains("would set off ON DELETE");
-    assertThat(first.rows("TABLE depot")).hasSize(3).contains("2,8", "3,2");
-  }
-
-  /** Row 1 becomes 7, after 7 has become 8. The events share a timestamp, and sort backwards. */
-  @ParameterizedTest
-  @CsvSource({"1, 2", "100, 64"})
-  void soItDoesWhereverDeltasEnd(int mostRecords, int lastPartition) throws Exception {
-    String name = "tree_" + lastPartition;
-    first.run(
-        "CREATE TABLE %s (id INT PRIMARY KEY, body TEXT, up INT REFERENCES %1$s ON UPDATE CASCADE ON DELETE CASCADE)"
-            .formatted(name),
-        "INSERT INTO %s VALUES (1, 'a', NULL), (2, 'b', 1), (3, 'c', 2), (7, 'd', 3)"
-            .formatted(name));
-    try (Admin admin = admin()) {
-      admin.createTopics(List.of(new NewTopic(name, lastPartition + 1, (short) 1))).all().get();
-    }
-    long now = System.currentTimeMillis();
-    produce(
-        List.of(
-            half(name, 1, now, EVENT.formatted("d", "before", 7, null, 1), "newkey"),
-            half(name, 0, now, EVENT.formatted("c", "after", 8, UNLOGGED, 1), "oldkey"),
-            half(name, lastPartition, now, EVENT.formatted("d", "before", 1, null, 2), "newkey"),
-            half(name, 1, now, EVENT.formatted("c", "after", 7, "\"e\"", 2), "oldkey")));
-    run("ingest %s --from kafka:/%1$s --format debezium --once --max-records %d"
-            .formatted(name, mostRecords))
-        .succeeded();
-    assertThat(first.rows("SELECT id, body, coalesce(up, 0) FROM %s ORDER BY id".formatted(name)))
-        .containsExactly("2,b,7", "3,c,2", "7,e,0", "8,d,3");
-  }
-
-  @Test
-  void oneStatementOfTheSourceMayChangeTheKeysOfARowAndItsParent() throws Exception {
-    first.run(
-        "CREATE TABLE chain (id INT PRIMARY KEY, body INT REFERENCES chain ON UPDATE CASCADE ON DELETE CASCADE)",
-        "INSERT INTO chain VALUES (1, NULL), (2, 1), (3, 2), (4, 3)");
-    long now = System.currentTimeMillis();
-    produce(
-        List.of(
-            half("chain", 0, now, EVENT.formatted("d", "before", 1, null, 1), "newkey"),
-            half("chain", 0, now, EVENT.formatted("c", "after", 11, null, 1), "oldkey"),
-            half("chain", 0, now, EVENT.formatted("d", "before", 2, 1, 2), "newkey"),
-            half("chain", 0, now, EVENT.formatted("c", "after", 12, 1, 2), "oldkey"),
-            half("chain", 0, now, EVENT.formatted("d", "before", 3, 2, 3), "newkey"),
-            half("chain", 0, now, EVENT.formatted("c", "after", 13, 2, 3), "oldkey")));
-    produce(
-        "chain",
-        0,
-        List.of(
-            EVENT.formatted("u", "after", 12, 11, 4), EVENT.formatted("u", "after", 13, 12, 5)));
-    run("ingest chain --from kafka:/chain --format debezium --once --interval 1min").succeeded();
-    assertThat(first.rows("TABLE chain"))
-        .containsExactlyInAnyOrder("11,null", "12,11", "13,12", "4,13");
-  }
-
-  @Test
-  void eventsThatShareATimestampKeepTheOrderInWhichDebeziumMadeThem() throws Exception {
-    first.run(
-        "CREATE TABLE tied (id INT PRIMARY KEY, body INT REFERENCES tied ON DELETE CASCADE)",
-        "INSERT INTO tied VALUES (1, NULL), (2, 1), (3, 2), (4, 3)");
-    long now = System.currentTimeMillis();
-    String timed = EVENT.replace("}}", "},\"ts_ns\":%d}");
-    produce(
-        List.of(
-            new ProducerRecord<>("tied", 1, now, null, timed.formatted("u", "after", 3, 1, 1, 99)),
-            new ProducerRecord<>(
-                "tied", 0, now, null, timed.formatted("d", "before", 2, 1, 2, 100))));
-    run("ingest tied --from kafka:/tied --format debezium --once").succeeded();
-    assertThat(first.rows("TABLE tied")).containsExactlyInAnyOrder("1,null", "3,1", "4,3");
-  }
-
-  @Test
-  void aKeyMayChangeTogetherWithAColumnThatAConstraintTiesToIt() throws Exception {
-    first.run(
-        "CREATE TABLE ranked (id INT PRIMARY KEY, body INT CHECK (body < id) REFERENCES ranked ON DELETE CASCADE)",
-        "INSERT INTO ranked VALUES (1, NULL), (2, 1)");
-    produce("ranked", 0, List.of(EVENT.formatted("d", "before", 2, 1, 1)), "__debezium.newkey");
-    produce("ranked", 0, List.of(EVENT.formatted("c", "after", 0, null, 1)), "__debezium.oldkey");
-    run("ingest ranked --from kafka:/ranked --format debezium --once").succeeded();
-    assertThat(first.rows("TABLE ranked")).containsExactlyInAnyOrder("0,null", "1,null");
-  }
-
-  private void produceChangeOfKey(String topic, int id, Object body, int newId, Object newBody) {
-    long now = System.currentTimeMillis();
-    int lsn = ++changesOfKey;
-    produce(
-        List.of(
-            half(topic, 0, now, EVENT.formatted("d", "before", id, body, lsn), "newkey"),
-            half(topic, 0, now, EVENT.formatted("c", "after", newId, newBody, lsn), "oldkey")));
-  }
-
   private Run ingestEvents(String table, String... options) throws Exception {
     return run(
         "ingest %s --from kafka:/%1$s --format debezium --once --interval 1min".formatted(table)
             + Stream.of(options).map(" "::concat).collect(Collectors.joining()));
   }
 
-  /** The source gives rows 1 and 2 the keys 11 and 12 in one statement. */
-  private void renumberWithCascade(String table) throws SQLException {
+  @Test
+  void debeziumFeedsATableOnlyOnceItsForeignKeysAreNotEnforced() throws Exception {
     first.run(
-        "CREATE TABLE %s (id INT PRIMARY KEY, body INT REFERENCES %1$s ON UPDATE CASCADE ON DELETE CASCADE)"
-            .formatted(table),
-        "INSERT INTO %s VALUES (1, NULL), (2, 1), (3, 2)".formatted(table));
-    produceChangeOfKey(table, 1, "null", 11, "null");
-    produceChangeOfKey(table, 2, 1, 12, 1);
-    produceChangeOfKey(table, 3, 2, 13, 2);
+        "CREATE TABLE rack (id INT PRIMARY KEY, body INT, spare INT)",
+        "CREATE TABLE crate (id INT PRIMARY KEY, body INT)",
+        "CREATE USER rack PASSWORD 'x'",
+        "GRANT SELECT, INSERT, UPDATE, DELETE ON rack TO rack");
+    produce("rack", 0, List.of(EVENT.formatted("c", "after", 1, 0, 1)));
+    Process running = start("ingest rack --from kafka:/rack --format debezium");
+    awaitRows(running, "rack", 1);
+    first.run(
+        "ALTER TABLE crate ADD CONSTRAINT held FOREIGN KEY (body) REFERENCES rack ON DELETE CASCADE",
+        "INSERT INTO crate VALUES (3, 1)");
+    produce("rack", 0, List.of(EVENT.formatted("d", "before", 1, 0, 2)));
+    produce("crate", 0, List.of(EVENT.formatted("c", "after", 4, 2, 3)));
+    String remedy = "ALTER TABLE crate ALTER CONSTRAINT held NOT ENFORCED";
+    assertThat(running.waitFor()).isOne();
+    assertThat(Files.readString(folder.resolve("log")))
+        .contains(remedy, "lack the column \"spare\"");
+    assertThat(ingestEvents("crate").failed()).contains(remedy);
+    String blind =
+        runAs("rack", "ingest rack --from kafka:/rack --format debezium --once").failed();
+    assertThat(blind).doesNotContain("crate");
+    assertThat(first.rows(blind.substring(blind.indexOf("SELECT ")))).containsExactly(remedy);
+    assertThat(first.rows("SELECT id FROM rack")).containsExactly("1");
+
+    first.run(remedy);
+    ingestEvents("crate").succeeded();
+    ingestEvents("rack").succeeded();
+    assertThat(first.rows("TABLE rack")).isEmpty();
+    assertThat(first.rows("TABLE crate")).containsExactlyInAnyOrder("3,1", "4,2");
+  }
+
+  /** Ingest also ends and starts again within transactions, and within repeats. */
+  @ParameterizedTest
+  @CsvSource({"deferred, 1", "deferred, 7", "deferred, 1000", "plain, 5", "keyless, 5"})
+  void aTableEqualsItsSourceThroughSharedKeysAndRepeats(String kind, int mostRecords)
+      throws Exception {
+    String name = kind + mostRecords;
+    long seed = Long.getLong("seed", 1);
+    Random random = new Random(seed + mostRecords);
+    first.run(
+        "CREATE TABLE %s (id INT %s, body INT) WITH (shards = 1)"
+            .formatted(name, kind.equals("keyless") ? "" : "PRIMARY KEY"));
+    ModelSource source =
+        new ModelSource(name, ModelSource.Key.valueOf(kind.toUpperCase(Locale.ROOT)), random);
+    for (int round = 0; round < 2; round++) {
+      List<ProducerRecord<String, String>> records = source.work(25);
+      int cut = random.nextInt(records.size());
+      for (var part : List.of(records.subList(0, cut), records.subList(cut, records.size()))) {
+        produce(part);
+        ingestEvents(name, "--max-records " + mostRecords).succeeded();
+      }
+      assertThat(first.rows("TABLE " + name))
+          .as("-Dseed=" + seed)
+          .containsExactlyInAnyOrderElementsOf(source.rows());
+    }
+    String versions = "SELECT count(*) FROM %s FOR SYSTEM_TIME ALL".formatted(name);
+    long before = first.number(versions);
+    produce(source.repeatAll());
+    ingestEvents(name, "--max-records " + (mostRecords + 9)).succeeded();
+    assertThat(first.number(versions)).as("-Dseed=" + seed).isEqualTo(before);
+  }
+
+  @Test
+  void aSecondSnapshotDoesNotDoubleATableWithNoKey() throws Exception {
+    first.run("CREATE TABLE twice (id INT, body INT)");
+    String read = EVENT.replace("}}", ",\"ts_ms\":1}}");
+    produce("twice", 0, List.of(read.formatted("r", "after", 1, 0, 10)));
+    ingestEvents("twice").succeeded();
     produce(
-        table,
+        "twice",
         0,
-        List.of(
-            EVENT.formatted("u", "after", 12, 11, 0), EVENT.formatted("u", "after", 13, 12, 0)));
+        List.of(read.formatted("r", "after", 1, 0, 20), read.formatted("r", "after", 2, 0, 20)));
+    assertThat(ingestEvents("twice").failed()).contains("offset 1", "TRUNCATE");
+    first.run("TRUNCATE twice");
+    ingestEvents("twice").succeeded();
+    assertThat(first.rows("SELECT id FROM twice")).containsExactlyInAnyOrder("1", "2");
   }
 
   @Test
-  void aTreeMayBeRenumberedJustAfterAnUpdateOfOneOfItsRows() throws Exception {
-    produce("touched", 0, List.of(EVENT.formatted("u", "after", 3, 2, 0)));
-    renumberWithCascade("touched");
-    ingestEvents("touched").succeeded();
-    assertThat(first.rows("TABLE touched")).containsExactlyInAnyOrder("11,null", "12,11", "13,12");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a create is checked without the event that mends it",
-      withExceptions = AssertionError.class)
-  void aDeltaMayEndWithinTheRenumberingOfATree() throws Exception {
-    renumberWithCascade("parted");
-    ingestEvents("parted", "--max-records 4").succeeded();
-    assertThat(first.rows("TABLE parted")).containsExactlyInAnyOrder("11,null", "12,11", "13,12");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "each change of key is a statement of its own",
-      withExceptions = AssertionError.class)
-  void aTreeMayBeRenumberedByAStatementThatSetsTheReferencesItself() throws Exception {
+  void recordsUnderAForeignKeyKeepTheirOrderAcrossSeriesOfLabels() throws Exception {
     first.run(
-        "CREATE TABLE manual (id INT PRIMARY KEY, body INT REFERENCES manual ON DELETE CASCADE)",
-        "INSERT INTO manual VALUES (1, NULL), (2, 1)");
-    produceChangeOfKey("manual", 1, "null", 11, "null");
-    produceChangeOfKey("manual", 2, 1, 12, 11);
-    ingestEvents("manual").succeeded();
-    assertThat(first.rows("TABLE manual")).containsExactlyInAnyOrder("11,null", "12,11");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the delete has cascaded before the update comes",
-      withExceptions = AssertionError.class)
-  void aDeleteSparesRowsThatAnEarlierRecordInASlowerPartitionTookAway() throws Exception {
-    first.run(
-        "CREATE TABLE slow (id INT PRIMARY KEY, body INT REFERENCES slow ON DELETE CASCADE)",
-        "INSERT INTO slow VALUES (1, NULL), (2, 1), (3, 2), (4, 3)");
+        "CREATE TABLE grove (id INT PRIMARY KEY, up INT REFERENCES grove ON DELETE CASCADE)",
+        "INSERT INTO grove VALUES (1, NULL), (3, 1)");
+    try (Admin admin = admin()) {
+      admin.createTopics(List.of(new NewTopic("grove", 65, (short) 1))).all().get();
+    }
     long now = System.currentTimeMillis();
     produce(
         List.of(
-            new ProducerRecord<>("slow", 0, now, null, EVENT.formatted("d", "before", 2, 1, 2))));
-    ingestEvents("slow").succeeded();
-    produce(
-        List.of(
-            new ProducerRecord<>(
-                "slow", 1, now - 1, null, EVENT.formatted("u", "after", 3, 1, 1))));
-    ingestEvents("slow").succeeded();
-    assertThat(first.rows("TABLE slow")).containsExactlyInAnyOrder("1,null", "3,1", "4,3");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the delete has cascaded before the update comes",
-      withExceptions = AssertionError.class)
-  void aDeleteSparesRowsThatAnEarlierRecordOfAnotherTopicTookAway() throws Exception {
-    first.run(
-        "CREATE TABLE rack (id INT PRIMARY KEY, body INT)",
-        "CREATE TABLE crate (id INT PRIMARY KEY, body INT REFERENCES rack ON DELETE CASCADE)",
-        "CREATE TABLE bottle (id INT PRIMARY KEY, body INT REFERENCES crate ON DELETE CASCADE)",
-        "INSERT INTO rack VALUES (1, 0), (2, 0)",
-        "INSERT INTO crate VALUES (3, 1)",
-        "INSERT INTO bottle VALUES (4, 3)");
-    produce("crate", 0, List.of(EVENT.formatted("u", "after", 3, 2, 1)));
-    produce("rack", 0, List.of(EVENT.formatted("d", "before", 1, 0, 2)));
-    ingestEvents("rack").succeeded();
-    ingestEvents("crate").succeeded();
-    assertThat(first.rows("TABLE bottle")).containsExactly("4,3");
-  }
-
-  /** The key of NAME_item includes that of NAME, whose deletes reach a third table. */
-  private void createBills(String name, String items) throws SQLException {
-    String actions = "ON UPDATE CASCADE ON DELETE CASCADE";
-    first.run(
-        "CREATE TABLE %s (id INT PRIMARY KEY, body INT)".formatted(name),
-        "CREATE TABLE %s_item (id INT REFERENCES %1$s %s, body INT, PRIMARY KEY (id, body))"
-            .formatted(name, actions),
-        "CREATE TABLE %s_remark (id INT, body INT, FOREIGN KEY (id, body) REFERENCES %1$s_item %s)"
-            .formatted(name, actions),
-        "INSERT INTO %s VALUES (1, 0), (2, 0), (3, 0)".formatted(name),
-        "INSERT INTO %s_item VALUES %s".formatted(name, items));
-  }
-
-  @Test
-  void ingestStopsWhereAParentsLaterChangeOfKeyHasTakenARowFromUnderItsEvent() throws Exception {
-    createBills("ahead", "(1, 4), (1, 5), (1, 6)");
-    produce("ahead_item", 0, List.of(EVENT.formatted("d", "before", 1, 4, 0)));
-    produceChangeOfKey("ahead_item", 1, 5, 2, 5);
-    produceChangeOfKey("ahead", 1, 0, 7, 0);
-    produceChangeOfKey("ahead_item", 1, 6, 7, 6);
-    ingestEvents("ahead").succeeded();
-    assertThat(ingestEvents("ahead_item").failed()).contains("offset 0", "ON UPDATE CASCADE");
-    first.run("DELETE FROM ahead_item WHERE id = 7 AND body = 4");
-    assertThat(ingestEvents("ahead_item").failed()).contains("offset 1", "ON UPDATE CASCADE");
-    first.run("DELETE FROM ahead_item WHERE id = 7 AND body = 5");
-    ingestEvents("ahead_item").succeeded();
-    assertThat(first.rows("TABLE ahead_item")).containsExactlyInAnyOrder("2,5", "7,6");
-  }
-
-  /** Bill 1 is deleted, 2 becomes 1 and 3 becomes 2. All have an item 4. */
-  @Test
-  void itGoesOnWhereTheRowWasDeletedWithItsParentOrItsOwnEventsHaveCaughtUp() throws Exception {
-    createBills("level", "(1, 4), (2, 4), (3, 4)");
-    produce("level", 0, List.of(EVENT.formatted("d", "before", 1, 0, 0)));
-    produce("level_item", 0, List.of(EVENT.formatted("d", "before", 1, 4, 0)));
-    for (int id = 2; id <= 3; id++) {
-      produceChangeOfKey("level", id, 0, id - 1, 0);
-    }
-    ingestEvents("level").succeeded();
-    ingestEvents("level_item").succeeded();
-    for (int id = 2; id <= 3; id++) {
-      produceChangeOfKey("level_item", id, 4, id - 1, 4);
-    }
-    ingestEvents("level_item").succeeded();
-    produce("level_item", 0, List.of(EVENT.formatted("d", "before", 2, 4, 0)));
-    ingestEvents("level_item").succeeded();
-    assertThat(first.rows("TABLE level_item")).containsExactly("1,4");
-  }
-
-  private static ProducerRecord<String, String> half(
-      String topic, int partition, long millis, String event, String header) {
-    Header other = new RecordHeader("__debezium." + header, new byte[0]);
-    return new ProducerRecord<>(topic, partition, millis, null, event, List.of(other));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "ingest stops, as ON UPDATE CASCADE has taken the row from under its delete",
-      withExceptions = AssertionError.class)
-  void aChildsDeleteHoldsThoughItsParentsLaterChangeOfKeyWasIngestedFirst() throws Exception {
-    createBills("bill", "(1, 2)");
-    produce("bill_item", 0, List.of(EVENT.formatted("d", "before", 1, 2, 0)));
-    produceChangeOfKey("bill", 1, 0, 7, 0);
-    ingestEvents("bill").succeeded();
-    ingestEvents("bill_item").succeeded();
-    assertThat(first.rows("TABLE bill_item")).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only the tables' history shows what became of the row",
-      withExceptions = AssertionError.class)
-  void thatDeleteDoesNotMissItsRowUnnoticedForAUserWhoCannotReadTheParent() throws Exception {
-    createBills("blind", "(1, 2)");
-    first.run(
-        "CREATE USER blind PASSWORD 'x'",
-        "GRANT SELECT, INSERT, UPDATE, DELETE ON blind_item TO blind");
-    produce("blind_item", 0, List.of(EVENT.formatted("d", "before", 1, 2, 0)));
-    produceChangeOfKey("blind", 1, 0, 7, 0);
-    ingestEvents("blind").succeeded();
-    Run run = runAs("blind", "ingest blind_item --from kafka:/blind_item --format debezium --once");
-    if (!first.rows("TABLE blind_item").isEmpty()) {
-      assertThat(run.failed()).contains("ON UPDATE CASCADE");
-    }
+            new ProducerRecord<>("grove", 64, now, null, "2,,0"),
+            new ProducerRecord<>("grove", 0, now + 1, null, "3,2,0"),
+            new ProducerRecord<>("grove", 64, now + 2, null, "4,3,0"),
+            new ProducerRecord<>("grove", 0, now + 3, null, "1,,1")));
+    run("ingest grove --from kafka:/grove --once --interval 1min --format csv --columns id,up,sys_op")
+        .succeeded();
+    assertThat(first.rows("TABLE grove")).containsExactlyInAnyOrder("2,null", "3,2", "4,3");
   }
 
   @Test

@@ -62,6 +62,11 @@ final class IngestCommand implements Callable<Integer> {
   boolean sendsNulls;
 
   @Option(
+      names = "--flat-arrays",
+      description = "Says that no array at Debezium's source has several dimensions.")
+  boolean hasFlatArrays;
+
+  @Option(
       names = "--interval",
       paramLabel = "TIME",
       description = "How long a record waits for others to share its delta. The default is 500ms.")
@@ -99,7 +104,7 @@ final class IngestCommand implements Callable<Integer> {
             format,
             columns,
             ignoresUnknown,
-            new Ingest.Connector(decimals, bytes, sendsNulls),
+            new Ingest.Connector(decimals, bytes, sendsNulls, hasFlatArrays),
             TimeSpan.parse(interval),
             mostRecords,
             skips.stream().map(Ingest.Skip::parse).toList(),

@@ -68,11 +68,11 @@ record CatalogRows(CatalogObjects objects) {
   }
 
   Stream<List<@Nullable Object>> relations() {
-    ForeignKeyTies ties = ForeignKeyTies.among(objects.state().tables());
-    return objects.all().map(it -> relation(it, ties));
+    Set<Integer> tied = ForeignKeyTies.among(objects.state().tables());
+    return objects.all().map(it -> relation(it, tied));
   }
 
-  private List<@Nullable Object> relation(CatalogRelation it, ForeignKeyTies ties) {
+  private List<@Nullable Object> relation(CatalogRelation it, Set<Integer> tied) {
     Table table = it.source() instanceof CatalogRelation.OfTable source ? source.table() : null;
     List<Constraint> rules = table == null ? List.of() : table.schema().constraints();
     Map<String, List<Right>> given = given(it.kind().equals("i") ? null : it.thing());
@@ -89,8 +89,7 @@ record CatalogRows(CatalogObjects objects) {
             ? null
             : Privileges.list(it.kind().equals("S") ? "s" : "r", objects.owner(it), true, given),
         table != null && !objects.indexesOf(table.id()).isEmpty(),
-        table != null && ties.joined().contains(table.id()),
-        table != null && ties.deletingFar().contains(table.id()),
+        table != null && tied.contains(table.id()),
         rules.stream().filter(Constraint.Check.class::isInstance).count());
   }
 

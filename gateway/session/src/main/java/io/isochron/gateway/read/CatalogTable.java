@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 enum CatalogTable {
   SCHEMAS("oid name owner acl", BIGINT, TEXT, BIGINT, TEXT),
   RELATIONS(
-      "oid schema schema_name name kind width owner owner_name acl has_index has_foreign_keys deletes_reach_far checks",
+      "oid schema schema_name name kind width owner owner_name acl has_index has_foreign_keys checks",
       BIGINT,
       BIGINT,
       TEXT,
@@ -38,7 +38,6 @@ enum CatalogTable {
       BIGINT,
       TEXT,
       TEXT,
-      BOOLEAN,
       BOOLEAN,
       BOOLEAN,
       INTEGER),

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name its logical type's, without the package; empty if it has none
  * @param scale that of a decimal
+ * @param length that of a string of bits
  * @param usual the JSON of its default
  * @param parts a struct's fields by name, or an array's elements under {@link #ITEMS}
  */
@@ -21,6 +22,7 @@ record ConnectSchema(
     String type,
     String name,
     int scale,
+    int length,
     boolean optional,
     @Nullable String usual,
     Map<String, ConnectSchema> parts) {
@@ -40,6 +42,7 @@ record ConnectSchema(
     String type = "";
     String name = "";
     int scale = 0;
+    int length = 0;
     boolean optional = false;
     String usual = null;
     Map<String, ConnectSchema> parts = new HashMap<>();
@@ -61,6 +64,7 @@ record ConnectSchema(
         case "parameters" -> {
           while (token == JsonToken.START_OBJECT && json.nextValue() != JsonToken.END_OBJECT) {
             scale = "scale".equals(json.currentName()) ? json.getValueAsInt() : scale;
+            length = "length".equals(json.currentName()) ? json.getValueAsInt() : length;
             json.skipChildren();
           }
         }
@@ -68,6 +72,6 @@ record ConnectSchema(
       }
       json.skipChildren();
     }
-    return new ConnectSchema(field, type, name, scale, optional, usual, parts);
+    return new ConnectSchema(field, type, name, scale, length, optional, usual, parts);
   }
 }

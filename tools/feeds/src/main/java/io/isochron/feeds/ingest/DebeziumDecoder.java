@@ -1,24 +1,18 @@
 package io.isochron.feeds.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import io.isochron.client.Sql;
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A record is one of Debezium's change events in JSON, with or without its schema. */
 final class DebeziumDecoder implements Decoder {
-  private static final byte[] SCHEMA_FIRST = "{\"schema\":{".getBytes(UTF_8);
-
   /** The header of a delete that is half of a change of key. */
   static final String NEW_KEY = "__debezium.newkey";
 
@@ -27,21 +21,7 @@ final class DebeziumDecoder implements Decoder {
 
   private final LineBuilder line;
   private final DebeziumValues values;
-
-  /** What came before the last record's payload. Most records repeat it, and it is most of each. */
-  private byte[] knownHead = {};
-
-  private @Nullable ConnectSchema knownSchema;
-
-  /** What the first pass over a record finds. Rows are given by where they begin, or -1. */
-  private static final class Envelope {
-    @Nullable ConnectSchema schema;
-    String op = "";
-    int before = -1;
-    int after = -1;
-    int source = -1;
-    boolean isNull;
-  }
+  private final Envelope.Reader envelopes = new Envelope.Reader();
 
   DebeziumDecoder(LineBuilder line, Ingest.Connector connector) {
     this.line = line;
@@ -50,16 +30,32 @@ final class DebeziumDecoder implements Decoder {
 
   @Override
   public Line decode(ConsumerRecord<byte[], byte[]> record) throws IOException {
-    byte[] value = record.value();
-    Envelope envelope = value == null ? null : envelope(value);
-    boolean isTombstone = envelope == null || envelope.isNull;
-    if (isTombstone && (has(record, TopicReader.AFTER_GAP) || has(record, Compaction.IN_DOUBT))) {
+    if (has(record, Repeats.REPEAT)) {
+      return Line.passing(record.partition(), record.offset());
+    }
+    if (has(record, Repeats.MAY_REPEAT)) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "Debezium may have sent it before its restart too, and the table has no primary key to tell by; compare the table with its source, and insert the row yourself if it is missing");
+    }
+    Envelope envelope = record.value() == null ? null : envelopes.read(record.value());
+    if ((envelope == null || envelope.isNull) && mayStandForDelete(record)) {
       return deleteByKey(record);
     }
     // Any other tombstone follows its delete, and a message changes no table.
     if (envelope == null || envelope.isNull || envelope.op.equals("m")) {
       return Line.passing(record.partition(), record.offset());
     }
+    Line read = change(record, envelope);
+    return read.of(RowEvent.of(record, envelope, line.keyValues()));
+  }
+
+  /** For a tombstone. */
+  static boolean mayStandForDelete(ConsumerRecord<?, ?> record) {
+    return has(record, TopicReader.AFTER_GAP) || has(record, Compaction.IN_DOUBT);
+  }
+
+  private Line change(ConsumerRecord<byte[], byte[]> record, Envelope envelope) throws IOException {
+    byte[] value = record.value();
     boolean deletes =
         switch (envelope.op) {
           case "c", "r" -> false;
@@ -138,7 +134,7 @@ final class DebeziumDecoder implements Decoder {
     return hasOther ? new DoubtfulKey(line.keyValues(), String.join(" AND ", logged)) : null;
   }
 
-  private static boolean has(ConsumerRecord<?, ?> record, String header) {
+  static boolean has(ConsumerRecord<?, ?> record, String header) {
     return record.headers().lastHeader(header) != null;
   }
 
@@ -150,11 +146,7 @@ final class DebeziumDecoder implements Decoder {
           "it is a tombstone whose delete Kafka no longer has, and its key is not a JSON object that names the row");
     }
     readRow(tombstone.key(), key.start(), key.schema(), true);
-    Line read = line.finish(tombstone, true);
-    // With no place in the source's log, it pairs with no create.
-    return has(tombstone, NEW_KEY)
-        ? read.as(new KeyChange.From("tombstone", line.keyValues()), null)
-        : read;
+    return line.finish(tombstone, true).of(RowEvent.ofTombstone(line.keyValues()));
   }
 
   /** Debezium makes up the old values of columns that the source has not logged. */
@@ -184,54 +176,6 @@ final class DebeziumDecoder implements Decoder {
     }
     try (JsonParser json = JsonDecoder.at(value, envelope.source)) {
       return JsonDecoder.whole(json);
-    }
-  }
-
-  private Envelope envelope(byte[] value) throws IOException {
-    Envelope envelope = new Envelope();
-    int head = knownHead.length;
-    boolean isKnown = head > 0 && Arrays.mismatch(knownHead, value) == head;
-    int from = isKnown ? head : 0;
-    envelope.schema = isKnown ? knownSchema : null;
-    try (JsonParser json = JsonDecoder.JSON.createParser(value, from, value.length - from)) {
-      json.nextToken();
-      scan(json, value, from, envelope);
-      if (!isKnown) {
-        JsonDecoder.requireEnd(json);
-      }
-    }
-    return envelope;
-  }
-
-  private void scan(JsonParser json, byte[] value, int base, Envelope envelope) throws IOException {
-    envelope.isNull = json.currentToken() == JsonToken.VALUE_NULL;
-    if (envelope.isNull) {
-      return;
-    }
-    if (json.currentToken() != JsonToken.START_OBJECT) {
-      throw SqlState.INVALID_TEXT.error("it is not a JSON object");
-    }
-    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-      boolean isObject = json.nextToken() == JsonToken.START_OBJECT;
-      int start = isObject ? base + (int) json.currentTokenLocation().getByteOffset() : -1;
-      switch (name) {
-        case "op" -> envelope.op = json.getText();
-        case "before" -> envelope.before = start;
-        case "after" -> envelope.after = start;
-        case "source" -> envelope.source = start;
-        case "schema" -> envelope.schema = isObject ? ConnectSchema.read(json) : null;
-        case "payload" -> {
-          if (isObject
-              && base == 0
-              && Arrays.mismatch(SCHEMA_FIRST, value) == SCHEMA_FIRST.length) {
-            knownHead = Arrays.copyOf(value, start);
-            knownSchema = envelope.schema;
-          }
-          scan(json, value, base, envelope);
-        }
-        default -> {}
-      }
-      json.skipChildren();
     }
   }
 

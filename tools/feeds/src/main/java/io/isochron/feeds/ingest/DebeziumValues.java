@@ -18,6 +18,8 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.UUID;
@@ -40,12 +42,14 @@ final class DebeziumValues {
   /** What stands for a large value that an update left alone, and PostgreSQL did not log. */
   static final String UNLOGGED = "__debezium_unavailable_value";
 
-  /** The same as an array of numbers, whatever they stand for. */
-  private static final String UNLOGGED_NUMBERS =
-      Arrays.toString(UNLOGGED.getBytes(UTF_8)).replace(" ", "");
+  /** The same as any string: text, bytes in each spelling, or an hstore. */
+  private static final Set<String> UNLOGGED_STRINGS = placeholders(UNLOGGED.getBytes(UTF_8));
 
-  /** The same as bytes, and as an array of text, bytes or UUIDs, all in PostgreSQL's text. */
-  private static final Set<String> UNLOGGED_TEXTS = placeholders(UNLOGGED.getBytes(UTF_8));
+  /** The same as any array or object, in JSON. */
+  private static final Set<String> UNLOGGED_STRUCTURES = structures(UNLOGGED.getBytes(UTF_8));
+
+  /** What Debezium writes for each row of an array of two dimensions, unless it writes NULL. */
+  private static final Pattern JAVA_ARRAY = Pattern.compile("\\[+(L[\\w.$]+;|B)@[0-9a-f]{1,8}");
 
   private final Ingest.Connector connector;
 
@@ -54,19 +58,29 @@ final class DebeziumValues {
   }
 
   private static Set<String> placeholders(byte[] bytes) {
-    String hex = "\\x" + HexFormat.of().formatHex(bytes);
-    return Set.of(
-        hex,
-        "{\"" + UNLOGGED + "\"}",
-        "{\"\\" + hex + "\"}",
-        "{\"" + UUID.nameUUIDFromBytes(bytes) + "\"}");
+    String hex = HexFormat.of().formatHex(bytes);
+    return Set.of(UNLOGGED, hex, "\\x" + hex, Base64.getEncoder().encodeToString(bytes), asMap());
+  }
+
+  private static String asMap() {
+    return "{\"%s\":\"%1$s\"}".formatted(UNLOGGED);
+  }
+
+  private static Set<String> structures(byte[] bytes) {
+    Set<String> all = new HashSet<>();
+    all.add(asMap());
+    all.add(Arrays.toString(bytes).replace(" ", ""));
+    all.add("[\"" + UUID.nameUUIDFromBytes(bytes) + "\"]");
+    placeholders(bytes)
+        .forEach(it -> all.add("[\"" + it.replace("\\", "\\\\").replace("\"", "\\\"") + "\"]"));
+    return Set.copyOf(all);
   }
 
   /** The value that a parser is at, for a column of a type; or {@link #UNLOGGED}. */
   @Nullable String read(JsonParser json, DataType type, @Nullable ConnectSchema schema)
       throws IOException {
     String forNull = schema == null || connector.sendsNulls() ? null : schema.forNull();
-    if (forNull == null && json.currentToken() != JsonToken.START_ARRAY) {
+    if (forNull == null && json.currentToken().isScalarValue()) {
       return textOrUnlogged(json, type, schema);
     }
     String sent = JsonDecoder.whole(json);
@@ -74,9 +88,10 @@ final class DebeziumValues {
       throw new IllegalArgumentException(
           "it has its default, which Kafka's converter also writes for a NULL; set value.converter.replace.null.with.default=false, and give --sends-nulls");
     }
+    requireFlat(sent);
     try (JsonParser again = JsonDecoder.JSON.createParser(sent)) {
       again.nextToken();
-      return sent.equals(UNLOGGED_NUMBERS) ? UNLOGGED : textOrUnlogged(again, type, schema);
+      return UNLOGGED_STRUCTURES.contains(sent) ? UNLOGGED : textOrUnlogged(again, type, schema);
     }
   }
 
@@ -98,10 +113,32 @@ final class DebeziumValues {
 
   private @Nullable String textOrUnlogged(
       JsonParser json, DataType type, @Nullable ConnectSchema schema) throws IOException {
-    String text = text(json, type, schema);
-    return text != null && text.length() > UNLOGGED.length() && UNLOGGED_TEXTS.contains(text)
+    // The column's type says nothing of the form that the source's type gives the placeholder.
+    return json.currentToken() == JsonToken.VALUE_STRING
+            && json.getTextLength() >= UNLOGGED.length()
+            && UNLOGGED_STRINGS.contains(json.getText())
         ? UNLOGGED
-        : text;
+        : text(json, type, schema);
+  }
+
+  /** Debezium sends no values of an array of several dimensions, and no sign that it had any. */
+  private void requireFlat(String sent) throws IOException {
+    try (JsonParser json = JsonDecoder.JSON.createParser(sent)) {
+      if (connector.hasFlatArrays()
+          || json.nextToken() != JsonToken.START_ARRAY
+          || json.nextToken() == JsonToken.END_ARRAY) {
+        return;
+      }
+      while (json.currentToken() == JsonToken.VALUE_NULL
+          || json.currentToken() == JsonToken.VALUE_STRING
+              && JAVA_ARRAY.matcher(json.getText()).matches()) {
+        json.nextToken();
+      }
+      if (json.currentToken() == JsonToken.END_ARRAY) {
+        throw new IllegalArgumentException(
+            "its array has no values, as Debezium sends one of several dimensions; leave the column out with column.exclude.list, or give --flat-arrays if the source has no such arrays");
+      }
+    }
   }
 
   private @Nullable String text(JsonParser json, DataType type, @Nullable ConnectSchema schema)
@@ -178,7 +215,32 @@ final class DebeziumValues {
     if (!schema.type().equals("bytes")) {
       return type.kind() == DataType.Kind.BYTEA ? spelledBytes(text, false) : text;
     }
-    return schema.name().equals("Decimal") ? decimal(text, schema.scale()) : bytea(text);
+    return switch (schema.name()) {
+      case "Decimal" -> decimal(text, schema.scale());
+      case "Bits" ->
+          type.kind() == DataType.Kind.BYTEA ? bytea(text) : bits(text, type, schema.length());
+      default -> bytea(text);
+    };
+  }
+
+  /** Debezium sends BIT(n) and VARBIT(n) alike: as a number, with its low byte first. */
+  private static String bits(String base64, DataType type, int length) {
+    BitSet bits = BitSet.valueOf(Base64.getDecoder().decode(base64));
+    boolean isCertain =
+        switch (type.kind()) {
+          case CHAR -> type.precision() == length && bits.length() <= length;
+          case TEXT, VARCHAR -> bits.length() == length;
+          default -> false;
+        };
+    if (!isCertain) {
+      throw new IllegalArgumentException(
+          "Debezium does not say how many zeros its bits begin with; make the column CHAR(n) for a source's BIT(n), or BYTEA");
+    }
+    StringBuilder text = new StringBuilder();
+    for (int bit = length - 1; bit >= 0; bit--) {
+      text.append(bits.get(bit) ? '1' : '0');
+    }
+    return text.toString();
   }
 
   private String ofString(String text, DataType type) {
@@ -199,7 +261,7 @@ final class DebeziumValues {
   }
 
   private String spelledBytes(String text, boolean isSurelyBase64) {
-    if (text.isEmpty() || text.startsWith("\\x") || text.equals(UNLOGGED)) {
+    if (text.isEmpty() || text.startsWith("\\x")) {
       return text;
     }
     if (connector.bytes() == null && !isSurelyBase64) {

@@ -17,7 +17,7 @@ final class DeleteSearch implements AutoCloseable {
   private static final long FIRST_REACH = 1000;
 
   /** A delete is sent before its create, but may go to a slower broker. */
-  static final Duration LATENESS = Duration.ofSeconds(3);
+  private static final Duration LATENESS = Duration.ofSeconds(3);
 
   private final TopicAdmin admin;
   private final Layout layout;

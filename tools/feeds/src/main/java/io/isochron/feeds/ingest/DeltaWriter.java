@@ -10,7 +10,6 @@ import io.isochron.core.error.SqlState;
 import io.isochron.feeds.GatewayLink;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.function.Consumer;
@@ -43,20 +42,13 @@ final class DeltaWriter {
 
   private final GatewayLink link;
   private final TargetTable table;
-  private final Ingest.Format format;
   private final Position position;
   private final List<Offsets> offsets;
   private final Consumer<String> progress;
 
-  DeltaWriter(
-      GatewayLink link,
-      TargetTable table,
-      Ingest.Format format,
-      Position position,
-      Consumer<String> progress) {
+  DeltaWriter(GatewayLink link, TargetTable table, Position position, Consumer<String> progress) {
     this.link = link;
     this.table = table;
-    this.format = format;
     this.position = position;
     this.progress = progress;
     offsets = position.series(Position.Fact.OFFSETS);
@@ -79,7 +71,7 @@ final class DeltaWriter {
           last.followedBy(
               numbers.subList(last.firstPartition(), last.firstPartition() + last.next().size()));
       if (!next.next().equals(last.next())) {
-        Outcome outcome = commit(next, List.of(), KeyMoves.Setting.KEY, _ -> {});
+        Outcome outcome = commit(next, List.of(), _ -> {});
         if (!(outcome instanceof Outcome.Saved)) {
           return outcome;
         }
@@ -90,43 +82,27 @@ final class DeltaWriter {
   }
 
   Outcome write(List<Line> lines) throws SQLException {
-    for (List<Line> turn :
-        SeriesOrder.turns(lines, offsets.size(), !table.key().isEmpty(), table.movesKeys())) {
-      for (List<Line> part : parts(turn)) {
-        Outcome outcome = write(Offsets.seriesOf(part.getFirst()), part);
-        if (!(outcome instanceof Outcome.Saved)) {
-          return outcome;
-        }
+    for (List<Line> turn : SeriesOrder.turns(lines, offsets.size(), table)) {
+      Outcome outcome = write(Offsets.seriesOf(turn.getFirst()), turn);
+      if (!(outcome instanceof Outcome.Saved)) {
+        return outcome;
       }
     }
     return new Outcome.Saved();
   }
 
-  /** {@link CascadedKeys} tells by its delta whether a child's row was moved or deleted. */
-  private List<List<Line>> parts(List<Line> lines) throws SQLException {
-    List<List<Line>> parts = KeyMoves.apartFromDeletes(lines);
-    return parts.size() > 1 && link.retrying(it -> CascadedKeys.comeFrom(it, table.sqlName()))
-        ? parts
-        : List.of(lines);
-  }
-
-  private Outcome write(int series, List<Line> lines) throws SQLException {
-    return write(series, lines, KeyMoves.Setting.KEY);
-  }
-
   /** Not every refusal names a line, so refused lines are written in halves until one is left. */
-  private Outcome write(int series, List<Line> lines, KeyMoves.Setting setting)
-      throws SQLException {
+  private Outcome write(int series, List<Line> lines) throws SQLException {
     if (lines.isEmpty()) {
       return new Outcome.Saved();
     }
     Offsets next = offsets.get(series).after(lines);
-    List<List<Line>> runs = runs(table.movesKeys() ? KeyMoves.movesFirst(lines) : lines);
+    List<List<Line>> runs = table.ties().runs(lines);
     if (runs.size() > MOST_STATEMENTS) {
       return writeInHalves(series, lines);
     }
     try {
-      Outcome outcome = commit(next, runs, setting, progress);
+      Outcome outcome = commit(next, runs, progress);
       if (outcome instanceof Outcome.Saved) {
         offsets.set(series, next);
       }
@@ -143,31 +119,12 @@ final class DeltaWriter {
       }
       if (lines.size() == 1) {
         Line line = lines.getFirst();
-        if (line.keyChange() instanceof KeyChange.Move && setting == KeyMoves.Setting.KEY) {
-          return write(series, lines, KeyMoves.Setting.ROW);
-        }
         String column = e.column().isEmpty() ? "" : "column \"" + e.column() + "\": ";
         return new Outcome.Refused(
             new BadRecord(line.partition(), line.offset(), state, column + Sql.message(e)));
       }
     }
     return writeInHalves(series, lines);
-  }
-
-  /** The delete of a change of key begins a run, so that its update can come before it. */
-  private List<List<Line>> runs(List<Line> lines) {
-    List<List<Line>> runs = new ArrayList<>();
-    for (int from = 0, at = 1; at <= lines.size(); at++) {
-      if (at == lines.size() || isMoved(lines.get(at))) {
-        runs.addAll(table.ties().runs(lines.subList(from, at)));
-        from = at;
-      }
-    }
-    return runs;
-  }
-
-  private boolean isMoved(Line line) {
-    return table.movesKeys() && line.keyChange() != null && line.effect() == Line.Effect.DELETE;
   }
 
   private Outcome writeInHalves(int series, List<Line> lines) throws SQLException {
@@ -177,11 +134,10 @@ final class DeltaWriter {
         : first;
   }
 
-  private Outcome commit(
-      Offsets next, List<List<Line>> runs, KeyMoves.Setting setting, Consumer<String> told)
+  private Outcome commit(Offsets next, List<List<Line>> runs, Consumer<String> told)
       throws SQLException {
     try {
-      return link.retrying(connection -> commit(connection, next, runs, setting, told));
+      return link.retrying(connection -> commit(connection, next, runs, told));
     } catch (ServerError e) {
       if (ServerError.is(e, SqlState.UNIQUE_VIOLATION)
           && !link.retrying(it -> Offsets.ofLabel(it, "delta", next.label())).isEmpty()) {
@@ -192,11 +148,7 @@ final class DeltaWriter {
   }
 
   private Outcome commit(
-      WireConnection connection,
-      Offsets next,
-      List<List<Line>> runs,
-      KeyMoves.Setting setting,
-      Consumer<String> told)
+      WireConnection connection, Offsets next, List<List<Line>> runs, Consumer<String> told)
       throws SQLException {
     connection.run(
         "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '1min'; SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL own_changes = 'visible'; SET LOCAL label = %s; SET LOCAL fingerprint = %s; LOCK TABLE %s"
@@ -210,16 +162,7 @@ final class DeltaWriter {
       connection.run("ROLLBACK");
       return new Outcome.Overtaken();
     }
-    if (format == Ingest.Format.DEBEZIUM
-        && CascadedKeys.areMissedBy(
-            connection, table, runs.stream().flatMap(List::stream).toList())) {
-      connection.run("ROLLBACK");
-      return new Outcome.Refused(unfit(runs.getFirst().getFirst(), CascadedKeys.REFUSAL));
-    }
     for (List<Line> run : runs) {
-      if (run.getFirst().keyChange() instanceof KeyChange.Move move) {
-        connection.run(KeyMoves.update(table, move, setting));
-      }
       BadRecord bad = unfitAmong(connection, run);
       if (bad != null) {
         connection.run("ROLLBACK");
@@ -239,16 +182,10 @@ final class DeltaWriter {
   private @Nullable BadRecord unfitAmong(WireConnection connection, List<Line> run)
       throws SQLException {
     Line first = run.getFirst();
-    if (first.keyChange() instanceof KeyChange.Move move) {
-      Unlogged lacking = move.create().unlogged();
-      if (lacking != null && position.doubts(move.delete())) {
-        return unfit(move.create(), lacking.refusal(Unlogged.COMPACTED));
-      }
-    }
-    if (isMoved(first) && table.has(connection, requireNonNull(first.keyChange()).key())) {
-      return unfit(
+    if (first.beginsAnotherSnapshot() && !table.isSurelyEmpty(connection)) {
+      return BadRecord.unfit(
           first,
-          "it changes a row's key, but its create is not at hand or the new key is taken, and a delete would set off ON DELETE; give the row its new key yourself, or if a row has that already, point the referring rows at it and delete the old one");
+          "it begins another snapshot of the source, whose rows a table with no primary key would then have twice; TRUNCATE the table, and run ingest again as a user who may read it");
     }
     if (run.stream().allMatch(it -> it.doubtfulKey() == null && it.unlogged() == null)) {
       return null;
@@ -260,33 +197,28 @@ final class DeltaWriter {
           .findFirst()
           .map(
               it ->
-                  unfit(
+                  BadRecord.unfit(
                       it, "it has to be compared with the table's rows, so grant this user SELECT"))
           .orElse(null);
     }
     for (Line line : run) {
       DoubtfulKey key = line.doubtfulKey();
       if (key != null && key.isAnotherRows(connection, table)) {
-        return unfit(line, DoubtfulKey.REFUSAL);
+        return BadRecord.unfit(line, DoubtfulKey.REFUSAL);
       }
     }
     List<Line> partial = run.stream().filter(it -> it.unlogged() != null).toList();
     return hasRowsOf(connection, partial)
         ? null
-        : unfit(
+        : BadRecord.unfit(
             partial.getFirst(),
             requireNonNull(partial.getFirst().unlogged()).refusal("the table does not have them"));
-  }
-
-  private static BadRecord unfit(Line line, String cause) {
-    return new BadRecord(line.partition(), line.offset(), SqlState.NOT_SUPPORTED.code(), cause);
   }
 
   private boolean hasRowsOf(WireConnection connection, List<Line> partial) throws SQLException {
     Stream<String> all = partial.stream().map(it -> requireNonNull(it.unlogged()).key()).distinct();
     for (List<String> keys : all.gather(Gatherers.windowFixed(TargetTable.KEYS_A_QUERY)).toList()) {
-      if (Long.parseLong(connection.run("SELECT count(*)" + table.rowsOf(keys)).getFirst())
-          < keys.size()) {
+      if (table.count(connection, keys) < keys.size()) {
         return false;
       }
     }

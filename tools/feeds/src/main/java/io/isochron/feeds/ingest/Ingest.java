@@ -43,9 +43,13 @@ public record Ingest(
    * The settings of Debezium's that its records do not show, as far as the user has named them.
    *
    * @param sendsNulls whether a NULL comes as such, and never as its column's default
+   * @param hasFlatArrays whether no array of the source has several dimensions
    */
   public record Connector(
-      @Nullable DecimalSpelling decimals, @Nullable ByteSpelling bytes, boolean sendsNulls) {}
+      @Nullable DecimalSpelling decimals,
+      @Nullable ByteSpelling bytes,
+      boolean sendsNulls,
+      boolean hasFlatArrays) {}
 
   /** How Debezium writes bytes as a string. */
   public enum ByteSpelling {

@@ -4,6 +4,7 @@ import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Gateways;
 import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.Login;
+import io.isochron.client.wire.WireConnection;
 import io.isochron.core.error.SqlState;
 import io.isochron.feeds.GatewayLink;
 import io.isochron.feeds.ingest.Decoder.Decoded;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -45,6 +47,7 @@ public final class Ingester {
   private final GatewayLink link;
   private final Consumer<String> progress;
   private final Consumer<String> notes;
+  private final AbsentColumns absentColumns;
   private boolean hasStarted;
 
   /** Records that were fetched, and did not fit in the last delta. */
@@ -59,13 +62,14 @@ public final class Ingester {
     this.ingest = ingest;
     this.progress = progress;
     this.notes = notes;
+    absentColumns = new AbsentColumns(notes);
     link = new GatewayLink(new Connections(new Gateways(settings), new Login(settings)), 0, notes);
   }
 
   public void run() throws SQLException {
     try (link;
         TopicAdmin admin = new TopicAdmin(ingest.topic())) {
-      TargetTable.describe(link.connect(), ingest.sqlTable());
+      describe(link.connect());
       for (boolean done = false; !done; ) {
         try {
           done = runFromStoredOffsets(admin);
@@ -81,15 +85,24 @@ public final class Ingester {
     }
   }
 
+  private TargetTable describe(WireConnection connection) throws SQLException {
+    TargetTable table = TargetTable.describe(connection, ingest.sqlTable());
+    if (isDebezium() && table.ties() != RowTies.NONE) {
+      throw EnforcedKeys.refusal(connection, table.sqlName());
+    }
+    return table;
+  }
+
+  private boolean isDebezium() {
+    return ingest.format() == Ingest.Format.DEBEZIUM;
+  }
+
   /** Returns whether all is done, and not to start over. */
   private boolean runFromStoredOffsets(TopicAdmin admin) throws SQLException {
     Layout layout = awaitTopic(admin);
-    TargetTable table = link.retrying(it -> TargetTable.describe(it, ingest.sqlTable()));
+    TargetTable table = link.retrying(this::describe);
     try (TopicReader reader =
-            new TopicReader(
-                admin,
-                layout,
-                ingest.format() == Ingest.Format.DEBEZIUM ? EventTime::nanos : _ -> 0);
+            new TopicReader(admin, layout, isDebezium() ? EventTime::nanos : _ -> 0);
         DeleteSearch search = new DeleteSearch(admin, layout, Decoder.of(ingest, table))) {
       return runFromStoredOffsets(admin, layout, table, reader, search);
     }
@@ -104,34 +117,35 @@ public final class Ingester {
     List<Long> end = ingest.stopsAtEnd() ? reader.latest() : List.of(Long.MAX_VALUE);
     Compaction compaction =
         new Compaction(
-            position.of(Fact.DOUBTS),
-            () -> ingest.format() == Ingest.Format.DEBEZIUM && admin.mayBeCompacted(),
-            reader::latest);
-    DeltaWriter writer = new DeltaWriter(link, table, ingest.format(), position, progress);
-    LineWriter rows =
-        table.movesKeys() && ingest.format() == Ingest.Format.DEBEZIUM
-            ? new KeyMoves(writer, ingest.mostRecords(), MOST_BYTES)
-            : new KeyChanges(writer, new OldRows(link, table, position), search);
-    Horizon horizon = new Horizon(reader);
+            position.of(Fact.DOUBTS), () -> isDebezium() && admin.mayBeCompacted(), reader::latest);
+    EarlierRecords earlier = new EarlierRecords(admin, layout);
+    RepeatWatch repeats =
+        new RepeatWatch(earlier, position.of(Fact.OFFSETS), !table.key().isEmpty());
+    Supplier<List<ConsumerRecord<byte[], byte[]>>> poll =
+        () -> {
+          List<ConsumerRecord<byte[], byte[]>> records = compaction.marked(reader.poll(POLL));
+          return isDebezium() ? repeats.marked(records) : records;
+        };
+    DeltaWriter writer = new DeltaWriter(link, table, position, progress);
+    OldRows oldRows = new OldRows(link, table, position);
+    KeyChanges keyChanges = new KeyChanges(writer, oldRows, search);
+    SharedKeys rows = new SharedKeys(keyChanges, oldRows, earlier, ingest);
     FutureTask<Outcome> writing = begin(Outcome.Saved::new);
     boolean atEnd = false;
     Outcome outcome;
     try {
       while (!atEnd) {
-        List<CompletableFuture<Decoded>> parts = gather(reader, compaction, table, end, writing);
+        List<CompletableFuture<Decoded>> parts =
+            gather(reader, poll, compaction, table, end, writing);
         if (!(await(writing) instanceof Outcome.Saved)
             || !admin.layout().equals(Optional.of(layout))) {
           break;
         }
         Map<Fact, List<Long>> facts =
             Map.of(Fact.EPOCHS, reader.epochs(), Fact.DOUBTS, compaction.doubtedBefore());
-        if (!rows.hasWrittenAll()) {
-          horizon.advance(spare);
-        }
-        long readUpToNanos = horizon.passedNanos();
-        writing = begin(() -> write(writer, facts, rows, parts, readUpToNanos));
+        writing = begin(() -> write(table, writer, facts, rows, parts));
         atEnd = spare.isEmpty() && reader.hasReached(end);
-        if (atEnd && await(writing) instanceof Outcome.Saved && !rows.hasWrittenAll()) {
+        if (atEnd && await(writing) instanceof Outcome.Saved && !keyChanges.hasWrittenAll()) {
           LockSupport.parkNanos(POLL.toNanos());
           end = reader.latest();
           atEnd = false;
@@ -175,9 +189,7 @@ public final class Ingester {
     String topic = "%s (%s)".formatted(ingest.topic().name(), layout.id());
     // Without its first records, Debezium's topic lacks every row that has not changed since.
     List<Long> earliest =
-        ingest.format() == Ingest.Format.DEBEZIUM
-            ? Collections.nCopies(layout.partitions(), 0L)
-            : reader.earliest();
+        isDebezium() ? Collections.nCopies(layout.partitions(), 0L) : reader.earliest();
     return link.retrying(it -> new Position(it, topic, table, earliest));
   }
 
@@ -200,6 +212,7 @@ public final class Ingester {
   /** Fetches the records of the next delta, and has other threads decode them. */
   private List<CompletableFuture<Decoded>> gather(
       TopicReader reader,
+      Supplier<List<ConsumerRecord<byte[], byte[]>>> poll,
       Compaction compaction,
       TargetTable table,
       List<Long> end,
@@ -215,8 +228,7 @@ public final class Ingester {
       if (isOver || spare.isEmpty() && reader.hasReached(end)) {
         break;
       }
-      List<ConsumerRecord<byte[], byte[]>> fetched =
-          spare.isEmpty() ? compaction.marked(reader.poll(POLL)) : spare;
+      List<ConsumerRecord<byte[], byte[]>> fetched = spare.isEmpty() ? poll.get() : spare;
       List<ConsumerRecord<byte[], byte[]>> taken =
           fetched.subList(0, Math.min(fetched.size(), ingest.mostRecords() - count));
       spare = List.copyOf(fetched.subList(taken.size(), fetched.size()));
@@ -238,12 +250,12 @@ public final class Ingester {
     return parts;
   }
 
-  private static Outcome write(
+  private Outcome write(
+      TargetTable table,
       DeltaWriter writer,
       Map<Fact, List<Long>> facts,
-      LineWriter rows,
-      List<CompletableFuture<Decoded>> parts,
-      long readUpToNanos)
+      SharedKeys rows,
+      List<CompletableFuture<Decoded>> parts)
       throws SQLException {
     for (var fact : facts.entrySet()) {
       Outcome outcome = writer.store(fact.getKey(), fact.getValue());
@@ -255,13 +267,16 @@ public final class Ingester {
     for (CompletableFuture<Decoded> part : parts) {
       Decoded decoded = part.join();
       lines.addAll(decoded.lines());
+      if (isDebezium()) {
+        absentColumns.noteAmong(decoded.lines(), table);
+      }
       BadRecord bad = decoded.bad();
       if (bad != null) {
-        Outcome before = rows.writeLast(lines);
+        Outcome before = rows.write(lines);
         return before instanceof Outcome.Saved ? new Outcome.Refused(bad) : before;
       }
     }
-    Outcome outcome = rows.write(lines, readUpToNanos);
+    Outcome outcome = rows.write(lines);
     return lines.isEmpty() && outcome instanceof Outcome.Saved ? writer.checkPosition() : outcome;
   }
 

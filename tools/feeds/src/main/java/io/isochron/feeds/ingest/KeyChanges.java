@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * create's partition waits for the delete. No delta changes a row before such a delete, so the
  * table's history has the values however much later the create comes. One thread at a time.
  */
-final class KeyChanges implements LineWriter {
+final class KeyChanges {
   private final DeltaWriter writer;
   private final OldRows oldRows;
   private final DeleteSearch search;
@@ -36,22 +36,11 @@ final class KeyChanges implements LineWriter {
     this.search = search;
   }
 
-  @Override
-  public boolean hasWrittenAll() {
+  boolean hasWrittenAll() {
     return waiting.isEmpty();
   }
 
-  @Override
-  public Outcome write(List<Line> more, long readUpToNanos) throws SQLException {
-    return write(more);
-  }
-
-  @Override
-  public Outcome writeLast(List<Line> more) throws SQLException {
-    return write(more);
-  }
-
-  private Outcome write(List<Line> more) throws SQLException {
+  Outcome write(List<Line> more) throws SQLException {
     return waiting.isEmpty() && more.stream().allMatch(it -> it.keyChange() == null)
         ? writer.write(more)
         : new Pass(Stream.concat(waiting.stream(), more.stream()).toList()).write();
@@ -124,10 +113,6 @@ final class KeyChanges implements LineWriter {
           byte[] old = wanted == null ? Bytes.EMPTY : oldRows.valuesBefore(line, wanted.columns());
           if (old.length > 0) {
             release(from.id(), old);
-          }
-          if (create != null) {
-            String newKey = requireNonNull(create.keyChange()).key();
-            line = line.as(new KeyChange.From(from.id(), from.key(), newKey), line.unlogged());
           }
         } else if (line.keyChange() instanceof KeyChange.To to && line.unlogged() != null) {
           byte[] old = values.remove(to.id());

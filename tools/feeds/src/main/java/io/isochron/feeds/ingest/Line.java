@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the list of the COPY that takes it; empty if it changes nothing
  * @param csv with its line end
  * @param keyHash equal for two lines that may concern one row
- * @param recordKeyHash that of the key which its record has in Kafka
+ * @param recordKeyHash that of the key which its record has in Kafka, or which its event names
  */
 record Line(
     int partition,
@@ -26,9 +26,10 @@ record Line(
     @Nullable KeyChange keyChange,
     @Nullable Unlogged unlogged,
     @Nullable DoubtfulKey doubtfulKey,
-    long recordKeyHash) {
+    long recordKeyHash,
+    @Nullable RowEvent event) {
   Line(int partition, long offset, String columns, byte[] csv, long keyHash, Effect effect) {
-    this(partition, offset, columns, csv, keyHash, effect, null, null, null, 0);
+    this(partition, offset, columns, csv, keyHash, effect, null, null, null, 0, null);
   }
 
   /** What a line does to its row. */
@@ -63,16 +64,27 @@ record Line(
         half,
         lacking,
         doubtfulKey,
-        recordKeyHash);
+        recordKeyHash,
+        event);
   }
 
   Line doubting(@Nullable DoubtfulKey key) {
     return new Line(
-        partition, offset, columns, csv, keyHash, effect, keyChange, unlogged, key, recordKeyHash);
+        partition,
+        offset,
+        columns,
+        csv,
+        keyHash,
+        effect,
+        keyChange,
+        unlogged,
+        key,
+        recordKeyHash,
+        event);
   }
 
   Line underRecordKey(byte @Nullable [] key) {
-    return key == null
+    return key == null || event != null
         ? this
         : new Line(
             partition,
@@ -84,7 +96,44 @@ record Line(
             keyChange,
             unlogged,
             doubtfulKey,
-            Hash.of(key));
+            Hash.of(key),
+            null);
+  }
+
+  /** The record's key is no guide then, since its bytes change with its schema. */
+  Line of(RowEvent told) {
+    return new Line(
+        partition,
+        offset,
+        columns,
+        csv,
+        keyHash,
+        effect,
+        keyChange,
+        unlogged,
+        doubtfulKey,
+        told.key().hashCode(),
+        told);
+  }
+
+  /** An upsert of this line's key, in its place. */
+  Line writing(String otherColumns, byte[] otherCsv) {
+    return new Line(
+        partition,
+        offset,
+        otherColumns,
+        otherCsv,
+        keyHash,
+        Effect.UPSERT,
+        null,
+        null,
+        null,
+        recordKeyHash,
+        event);
+  }
+
+  boolean beginsAnotherSnapshot() {
+    return event != null && event.kind() == RowEvent.Kind.ANOTHER_SNAPSHOT;
   }
 
   /** With a line of CSV for its unlogged columns. */
@@ -103,7 +152,8 @@ record Line(
         keyChange,
         null,
         null,
-        recordKeyHash);
+        recordKeyHash,
+        event);
   }
 
   /** As {@link #keyHash}, though it also tells rows apart whose keys are not hashed. */

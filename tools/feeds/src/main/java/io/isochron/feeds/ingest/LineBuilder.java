@@ -12,6 +12,8 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.pgvalues.ValueFormat;
 import io.isochron.pgvalues.ValueFormats;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -39,6 +41,9 @@ final class LineBuilder {
 
   private static final long HASH_SEED = 0x9E3779B97F4A7C15L;
 
+  /** A number beyond this scale takes too long to round. */
+  private static final int MOST_SCALE = 1000;
+
   /** The kinds whose equal values are stored alike. */
   private static final Set<DataType.Kind> HASHED =
       EnumSet.of(
@@ -60,6 +65,7 @@ final class LineBuilder {
   private final Map<String, Integer> places = new HashMap<>();
   private final BitSet key = new BitSet();
   private final int[] numbered;
+  private final List<Integer> decimalKey = new ArrayList<>();
   private final List<KeyColumn> hashed = new ArrayList<>();
   private final Map<BitSet, String> lists = new HashMap<>();
   private final BitSet given = new BitSet();
@@ -86,6 +92,8 @@ final class LineBuilder {
                 column,
                 ValueFormats.text(field.type(), ZoneOffset.UTC),
                 field.type().newVector(1)));
+      } else if (key.get(column) && field.type().kind() == DataType.Kind.DECIMAL) {
+        decimalKey.add(column);
       }
     }
     numbered =
@@ -284,7 +292,20 @@ final class LineBuilder {
   }
 
   long keyHash(ConsumerRecord<?, ?> record) {
-    long hash = !hasKey() ? record.offset() : hashed.isEmpty() ? Line.UNREAD_KEY : HASH_SEED;
+    long hash =
+        !hasKey()
+            ? record.offset()
+            : hashed.isEmpty() && decimalKey.isEmpty() ? Line.UNREAD_KEY : HASH_SEED;
+    for (int column : decimalKey) {
+      if (!given.get(column) || starts[column] < 0) {
+        return Line.ANY_KEY;
+      }
+      try {
+        hash = hash * 1_000_003 + decimalHash(text(column), field(column).type());
+      } catch (NumberFormatException e) {
+        return Line.ANY_KEY;
+      }
+    }
     for (KeyColumn each : hashed) {
       if (given.get(each.column) && starts[each.column] >= 0) {
         each.parsed.truncate(0);
@@ -299,5 +320,16 @@ final class LineBuilder {
       }
     }
     return hash;
+  }
+
+  /** The same for all spellings that the column stores as one number. */
+  private static long decimalHash(String text, DataType type) {
+    BigDecimal number = new BigDecimal(text.strip());
+    if (Math.abs((long) number.scale()) > MOST_SCALE) {
+      throw new NumberFormatException(text);
+    }
+    BigDecimal stored =
+        type.precision() == 0 ? number : number.setScale(type.scale(), RoundingMode.HALF_UP);
+    return stored.stripTrailingZeros().hashCode();
   }
 }

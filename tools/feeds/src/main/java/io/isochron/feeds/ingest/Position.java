@@ -69,7 +69,11 @@ final class Position {
   }
 
   boolean hasApplied(Line line) {
-    return line.offset() < of(Fact.OFFSETS).get(line.partition());
+    return line.offset()
+        < series(Fact.OFFSETS)
+            .get(Offsets.seriesOf(line))
+            .next()
+            .get(line.partition() % Offsets.PARTITIONS);
   }
 
   /** Whether Kafka may have compacted away a change of the line's row that was never read. */

@@ -72,8 +72,9 @@ enum RowTies {
   }
 
   private boolean separates(Line earlier, Line later) {
-    // A doubtful key is checked against all that came before it.
-    if ((earlier.doubtfulKey() == null) != (later.doubtfulKey() == null)) {
+    // These are checked against all that came before them.
+    if ((earlier.doubtfulKey() == null) != (later.doubtfulKey() == null)
+        || later.beginsAnotherSnapshot()) {
       return true;
     }
     return switch (this) {

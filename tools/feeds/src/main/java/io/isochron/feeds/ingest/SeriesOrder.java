@@ -11,12 +11,10 @@ final class SeriesOrder {
   private SeriesOrder() {}
 
   /**
-   * The series take turns, as few as keep the lines of each partition and each row in order.
-   *
-   * @param deletesReachFar whether deletes and moves of keys have to keep their places among others
+   * The series take turns, as few as keep the lines of each partition and each row in order. Under
+   * a foreign key any line may bear on any other, so all keep their order.
    */
-  static List<List<Line>> turns(
-      List<Line> lines, int seriesCount, boolean hasKey, boolean deletesReachFar) {
+  static List<List<Line>> turns(List<Line> lines, int seriesCount, TargetTable table) {
     if (seriesCount == 1) {
       return lines.isEmpty() ? List.of() : List.of(lines);
     }
@@ -24,13 +22,8 @@ final class SeriesOrder {
     Map<Integer, Integer> ofPartition = new HashMap<>();
     Map<Long, Integer> ofRow = new HashMap<>();
     int floor = 0;
-    Line last = null;
     for (Line line : lines) {
-      if (deletesReachFar && line.hasRow()) {
-        floor = last == null || commute(last, line) ? floor : turns.lastKey();
-        last = line;
-      }
-      boolean namesRow = hasKey && line.hasRow() && line.keyHash() != Line.ANY_KEY;
+      boolean namesRow = !table.key().isEmpty() && line.hasRow() && line.keyHash() != Line.ANY_KEY;
       long row = line.rowHash();
       int earliest =
           Math.max(
@@ -39,16 +32,13 @@ final class SeriesOrder {
       int turn = earliest + Math.floorMod(Offsets.seriesOf(line) - earliest, seriesCount);
       turns.computeIfAbsent(turn, _ -> new ArrayList<>()).add(line);
       ofPartition.put(line.partition(), turn);
+      if (table.ties() != RowTies.NONE && line.hasRow()) {
+        floor = turn;
+      }
       if (namesRow) {
         ofRow.put(row, turn);
       }
     }
     return List.copyOf(turns.values());
-  }
-
-  private static boolean commute(Line one, Line other) {
-    return !(one.keyChange() instanceof KeyChange.Move)
-        && !(other.keyChange() instanceof KeyChange.Move)
-        && (one.effect() == Line.Effect.DELETE) == (other.effect() == Line.Effect.DELETE);
   }
 }

@@ -5,8 +5,6 @@ import io.isochron.client.wire.WireConnection;
 import io.isochron.client.wire.WireConnection.Field;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The table that takes the records.
@@ -14,7 +12,6 @@ import java.util.stream.IntStream;
  * @param origin tells it from any other of its name, and outlasts a rebuild
  * @param key the names of its key's columns; none if it has no key
  * @param numbered the names of the columns whose defaults come from sequences
- * @param movesKeys whether it needs {@link KeyMoves}
  */
 record TargetTable(
     String sqlName,
@@ -22,12 +19,10 @@ record TargetTable(
     List<Field> columns,
     List<String> key,
     List<String> numbered,
-    RowTies ties,
-    boolean movesKeys) {
+    RowTies ties) {
   static final int KEYS_A_QUERY = 500;
 
   static TargetTable describe(WireConnection connection, String sqlName) throws SQLException {
-    RowTies ties = RowTies.of(connection, sqlName);
     return new TargetTable(
         sqlName,
         originOf(connection, sqlName),
@@ -46,8 +41,7 @@ record TargetTable(
             ORDER BY attnum
             """
                 .formatted(Sql.literal(sqlName))),
-        ties,
-        ties != RowTies.NONE && KeyMoves.areNeededIn(connection, sqlName));
+        RowTies.of(connection, sqlName));
   }
 
   static String originOf(WireConnection connection, String sqlName) throws SQLException {
@@ -56,37 +50,21 @@ record TargetTable(
 
   /** The end of a query for some keys, as {@link LineBuilder#keyValues} gives them. */
   String rowsOf(List<String> keys) {
-    return among(sqlName, keys);
-  }
-
-  /** As {@link #rowsOf}, over all of the history that is kept. */
-  String versionsOf(List<String> keys) {
-    return among(sqlName + " FOR SYSTEM_TIME ALL", keys);
-  }
-
-  private String among(String rows, List<String> keys) {
     return " FROM %s WHERE (%s) IN (%s)"
-        .formatted(rows, Sql.identifiers(key), String.join(", ", keys));
+        .formatted(sqlName, Sql.identifiers(key), String.join(", ", keys));
   }
 
-  boolean has(WireConnection connection, String keyValues) throws SQLException {
-    return !connection.run("SELECT 1" + rowsOf(List.of(keyValues))).isEmpty();
+  /** How many of some keys have rows. */
+  long count(WireConnection connection, List<String> keys) throws SQLException {
+    return Long.parseLong(connection.run("SELECT count(*)" + rowsOf(keys)).getFirst());
   }
 
-  /** As a row in SQL, for a line of {@link LineBuilder}'s. */
-  String keyOfDelete(Line delete) {
-    List<String> values = CsvFields.literals(delete.csv());
-    return IntStream.range(0, columns.size())
-        .filter(it -> key.contains(columns.get(it).name()))
-        .mapToObj(values::get)
-        .collect(Collectors.joining(", ", "(", ")"));
+  boolean isSurelyEmpty(WireConnection connection) throws SQLException {
+    return isReadable(connection)
+        && connection.run("SELECT 1 FROM " + sqlName + " LIMIT 1").isEmpty();
   }
 
   boolean isReadable(WireConnection connection) throws SQLException {
-    return isReadable(connection, sqlName);
-  }
-
-  static boolean isReadable(WireConnection connection, String sqlName) throws SQLException {
     return connection
         .run("SELECT has_table_privilege(" + Sql.literal(sqlName) + ", 'SELECT')")
         .getFirst()

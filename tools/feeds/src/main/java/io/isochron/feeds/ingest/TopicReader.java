@@ -14,12 +14,14 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -105,6 +107,22 @@ final class TopicReader implements AutoCloseable {
 
   List<Long> latest() {
     return inOrder(consumer.endOffsets(names(_ -> true)));
+  }
+
+  /** For each partition, the first offset whose record is of this time or later. */
+  List<Long> since(long millis) {
+    List<Long> latest = latest();
+    Map<TopicPartition, OffsetAndTimestamp> found =
+        consumer.offsetsForTimes(
+            names(_ -> true).stream()
+                .collect(Collectors.toMap(it -> it, _ -> Math.max(0, millis))));
+    return names(_ -> true).stream()
+        .map(
+            it ->
+                Optional.ofNullable(found.get(it))
+                    .map(OffsetAndTimestamp::offset)
+                    .orElse(latest.get(it.partition())))
+        .toList();
   }
 
   private List<Long> inOrder(Map<TopicPartition, Long> offsets) {

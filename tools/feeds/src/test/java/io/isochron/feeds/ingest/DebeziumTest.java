@@ -7,6 +7,7 @@ import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.schema.DataType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -22,13 +23,15 @@ class DebeziumTest {
               new Field("n", DataType.INTEGER),
               new Field("raw", DataType.BYTEA),
               new Field("days", DataType.DATE.array()),
-              new Field("span", DataType.INTERVAL)),
+              new Field("span", DataType.INTERVAL),
+              new Field("doc", DataType.JSONB),
+              new Field("flags", DataType.character(4)),
+              new Field("note", DataType.TEXT)),
           List.of("id"),
           List.of(),
-          RowTies.NONE,
-          false);
+          RowTies.NONE);
 
-  private Ingest.Connector connector = new Ingest.Connector(null, null, false);
+  private Ingest.Connector connector = new Ingest.Connector(null, null, false, false);
 
   /** Its line, or why it is refused. Apostrophes stand for quotes. */
   private String outcome(String key, @Nullable String value, String... headers) {
@@ -62,32 +65,20 @@ class DebeziumTest {
     assertThat(created(schema, "'raw':'deadbeef'")).contains("--bytes");
     assertThat(created("", "'raw':'deadbeef'")).contains("--bytes");
     assertThat(created("", "'raw':'3q2+7w=='")).isEqualTo("1,\\xdeadbeef,0");
-    connector = new Ingest.Connector(null, Ingest.ByteSpelling.HEX, false);
+    connector = new Ingest.Connector(null, Ingest.ByteSpelling.HEX, false, false);
     assertThat(created(schema, "'raw':'deadbeef'")).isEqualTo("1,\\xdeadbeef,0");
-    connector = new Ingest.Connector(null, Ingest.ByteSpelling.BASE64, false);
+    connector = new Ingest.Connector(null, Ingest.ByteSpelling.BASE64, false, false);
     assertThat(created(schema, "'raw':'3q2-7w=='")).isEqualTo("1,\\xdeadbeef,0");
   }
 
   @Test
   void aTombstoneDeletesItsRowIfTheDeleteBeforeItIsGone() {
     assertThat(outcome("{'id':4}", null)).isEmpty();
-    assertThat(outcome("{'id':4}", null, TopicReader.AFTER_GAP)).isEqualTo("4,,,,,1");
+    assertThat(outcome("{'id':4}", null, TopicReader.AFTER_GAP)).isEqualTo("4,,,,,,,,1");
     assertThat(
             outcome("{'schema':{'type':'struct'},'payload':{'id':4}}", null, TopicReader.AFTER_GAP))
-        .isEqualTo("4,,,,,1");
+        .isEqualTo("4,,,,,,,,1");
     assertThat(outcome("Struct{id=4}", null, TopicReader.AFTER_GAP)).contains("tombstone");
-  }
-
-  @Test
-  void suchATombstoneIsStillHalfOfAChangeOfKey() throws Exception {
-    ConsumerRecord<byte[], byte[]> record =
-        new ConsumerRecord<>("topic", 0, 0, json("{'id':4}"), null);
-    record
-        .headers()
-        .add(TopicReader.AFTER_GAP, new byte[0])
-        .add(DebeziumDecoder.NEW_KEY, new byte[0]);
-    Line line = new DebeziumDecoder(new LineBuilder(TABLE, false), connector).decode(record);
-    assertThat(line.keyChange()).isInstanceOf(KeyChange.From.class);
   }
 
   @Test
@@ -96,7 +87,7 @@ class DebeziumTest {
     assertThat(created(schema + true, "'n':5")).contains("replace.null.with.default");
     assertThat(created(schema + true, "'n':6")).isEqualTo("1,6,0");
     assertThat(created(schema + false, "'n':5")).isEqualTo("1,5,0");
-    connector = new Ingest.Connector(null, null, true);
+    connector = new Ingest.Connector(null, null, true, false);
     assertThat(created(schema + true, "'n':5")).isEqualTo("1,5,0");
   }
 
@@ -107,7 +98,7 @@ class DebeziumTest {
     assertThat(outcome("", "{'op':'u','before':{'id':6},'after':{'id':7}}"))
         .contains("another key");
     assertThat(outcome("", "{'op':'u','before':{'id':7},'after':{'id':7}}")).isEqualTo("7,0");
-    assertThat(outcome("{'ID':0}", "{'op':'d','before':{'id':0,'n':0}}")).isEqualTo("0,,,,,1");
+    assertThat(outcome("{'ID':0}", "{'op':'d','before':{'id':0,'n':0}}")).isEqualTo("0,,,,,,,,1");
   }
 
   @Test
@@ -116,6 +107,67 @@ class DebeziumTest {
     assertThat(outcome("{'id':1}", "{'op':'u','after':{'id':1,'days':" + unlogged + ",'n':2}}"))
         .isEqualTo("1,2,0");
     assertThat(created("", "'days':[95]")).contains("1970-04-06");
+  }
+
+  @Test
+  void aPlaceholderOfAnyFormIsNotStoredInAnyColumn() {
+    for (String sent :
+        List.of(
+            "'{\\'#\\':\\'#\\'}'",
+            "{'#':'#'}",
+            "['#']",
+            "'X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=='",
+            "['b68a35a7-17ad-35b3-af2a-ae46edb4545a']")) {
+      for (String column : List.of("doc", "note")) {
+        String member = "'%s':%s".formatted(column, sent.replace("#", DebeziumValues.UNLOGGED));
+        assertThat(outcome("{'id':1}", "{'op':'u','after':{'id':1," + member + "}}"))
+            .isEqualTo("1,0");
+      }
+    }
+  }
+
+  @Test
+  void anArrayThatMayHaveHadSeveralDimensionsIsRefused() {
+    assertThat(created("", "'days':[null,null]")).contains("--flat-arrays");
+    assertThat(created("", "'doc':['[Ljava.lang.String;@19b1a8a0']")).contains("--flat-arrays");
+    assertThat(created("", "'days':[null,0]")).contains("1970-01-01");
+    connector = new Ingest.Connector(null, null, false, true);
+    assertThat(created("", "'days':[null]")).isEqualTo("1,{NULL},0");
+  }
+
+  @Test
+  void bitsBecomeTextOnlyWhereTheirNumberIsCertain() {
+    String schema =
+        "'field':'%s','type':'bytes','name':'io.debezium.data.Bits','parameters':{'length':'%d'}";
+    assertThat(created(schema.formatted("note", 10), "'note':'AwI='")).isEqualTo("1,1000000011,0");
+    assertThat(created(schema.formatted("note", 10), "'note':'Aw=='")).contains("CHAR(n)");
+    assertThat(created(schema.formatted("flags", 4), "'flags':'Aw=='")).isEqualTo("1,0011,0");
+  }
+
+  @Test
+  void aDecimalKeyIsOneRowsWhateverItsScale() {
+    TargetTable table =
+        new TargetTable(
+            "t",
+            "1.1",
+            List.of(new Field("id", DataType.NUMERIC)),
+            List.of("id"),
+            List.of(),
+            RowTies.NONE);
+    Decoder decoder = new DebeziumDecoder(new LineBuilder(table, false), connector);
+    List<Long> hashes =
+        Stream.of("1.5", "1.50", "2.5")
+            .map(
+                id ->
+                    new ConsumerRecord<>(
+                        "topic",
+                        0,
+                        0,
+                        json("{'id':'" + id + "'}"),
+                        json("{'op':'c','after':{'id':'" + id + "'}}")))
+            .map(it -> decoder.decodeAll(List.of(it), List.of()).lines().getFirst().rowHash())
+            .toList();
+    assertThat(hashes.getFirst()).isEqualTo(hashes.get(1)).isNotEqualTo(hashes.get(2));
   }
 
   @Test

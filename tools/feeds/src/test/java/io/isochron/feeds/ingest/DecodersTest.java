@@ -31,12 +31,12 @@ class DecodersTest {
               new Field("tags", DataType.TEXT.array())),
           List.of("id"),
           List.of(),
-          RowTies.NONE,
-          false);
+          RowTies.NONE);
 
   private final Decoder json = new JsonDecoder(new LineBuilder(TABLE, false));
   private final Decoder debezium =
-      new DebeziumDecoder(new LineBuilder(TABLE, false), new Ingest.Connector(null, null, false));
+      new DebeziumDecoder(
+          new LineBuilder(TABLE, false), new Ingest.Connector(null, null, false, false));
 
   /** Apostrophes stand for quotes. */
   private static Decoder.Decoded decode(Decoder decoder, String value) {
@@ -131,14 +131,8 @@ class DecodersTest {
   private static String thousandAs(DataType element) throws IOException {
     try (JsonParser parser = JsonDecoder.JSON.createParser("[1000]")) {
       parser.nextToken();
-      DebeziumValues values = new DebeziumValues(new Ingest.Connector(null, null, false));
+      DebeziumValues values = new DebeziumValues(new Ingest.Connector(null, null, false, false));
       return requireNonNull(values.read(parser, element.array(), null));
     }
-  }
-
-  @Test
-  void aLinesFieldsBecomeLiterals() {
-    assertThat(CsvFields.literals("1,,\"\",it's,\"a,\n\"\"b\"\"\",\n".getBytes(UTF_8)))
-        .containsExactly("'1'", "NULL", "''", "'it''s'", "'a,\n\"b\"'", "NULL");
   }
 }

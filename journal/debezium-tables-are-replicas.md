@@ -1,0 +1,42 @@
+# A table that Debezium feeds is a replica
+
+## Foreign keys
+
+The source runs each action and logs every row that it changed. `ingest` ran the action again, at another moment, and lost rows in either order of two topics. Seven bugs came of it, and 641 lines of patches did not end them.
+
+| Option | Verdict |
+| --- | --- |
+| More patches within one topic | None can be whole, since topics have no order between them |
+| A session switch that skips the checks, as PostgreSQL's replication has | It leaves orphans under a constraint that claims to hold |
+| One ingest of all topics, cut at the source's transactions | It needs a connector setting and uncompacted topics, and a change of key is still a delete that cascades |
+| Refuse an enforced key, and accept `NOT ENFORCED` | Chosen. A row then depends only on its own key's events |
+
+JSON and CSV producers have run no action, so their tables keep their keys, and their records keep their order across all partitions.
+
+## Repeats
+
+Seen with Debezium 3.7.1: a repeat has the same `source`, the rows of one `COPY` share an LSN, and LSNs fall from one transaction to the next if the two overlapped.
+
+| Option | Verdict |
+| --- | --- |
+| The highest place applied, for each partition | Records with no key are repeated into other partitions. A new server's lower places would be dropped. And 64 places do not fit in a fingerprint |
+| Drop whatever is older than the partition's last event | Compaction may have taken the first copy for the sake of the repeat |
+| Remember the events, and read them again from Kafka at a start | Chosen (`Repeats`). Nothing new is stored, and nothing unseen is dropped |
+
+Dropping only some repeats is worse than dropping none: an old value would win. So after one is applied, those that follow it are too.
+The cost is a second pass over each event on one thread, an eighth of the heap, and two minutes of records at each start. It has not been timed.
+
+## Keys that two rows share
+
+| Option | Verdict |
+| --- | --- |
+| Look up every created key | A query for each 500 inserts of any source |
+| Compare a delete's old values with the table's row | Most sources log only the key, and rows that differ only in their keys look alike |
+| Hold a transaction back until it ends | No event says that it has |
+| Follow each key through its transaction, and ask for the old row only if a delete follows a create | Chosen (`SharedKeys`, `KeyUse`) |
+
+A later ingest finds the old row in the delta before the create's. So a create begins a new delta if its key has just been changed and a delete may follow. A row that comes and goes within one batch is not written at all.
+
+## Tests
+
+`FeedsTest.debeziumFeedsATableOnlyOnceItsForeignKeysAreNotEnforced`, and `aTableEqualsItsSourceThroughSharedKeysAndRepeats` with `ModelSource`.
