@@ -10,7 +10,7 @@
 
 **Cost.** A small write to the server and the disk every 10 s. A node whose disk is set back now takes a new schema or prefix even if nothing was written meanwhile.
 
-**Tests.** `CopiedClusterTest.aSnapshotLeavesTheRowsOfAnOriginalThatHasRunIdleSince` and `aRunningNodeNeverTakesOnWhatASnapshotWroteAsTheServerWasSetBack`. The first has a sibling that is expected to fail.
+**Tests.** `CopiedClusterTest.aSnapshotLeavesTheRowsOfAnOriginalThatHasRunIdleSince` and `aRunningNodeNeverTakesOnWhatASnapshotWroteAsTheServerWasSetBack`.
 
 ## Why the rest cannot be fixed
 

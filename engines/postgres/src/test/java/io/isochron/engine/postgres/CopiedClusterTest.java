@@ -143,6 +143,20 @@ class CopiedClusterTest {
     assertThat(rows("original", SECRETS)).isEqualTo(10);
   }
 
+  /** The release of format 4 forgets runs in a recovery too, and makes no note of that. */
+  @Test
+  void aCopyIsStillOwnAfterARecoveryUnderTheEarlierRelease() {
+    Disk disk = disk("original");
+    List<String> earlierRuns =
+        disk.list().stream().filter(it -> it.matches("writer\\.\\d+\\.\\w+")).toList();
+    assertThat(earlierRuns).isNotEmpty();
+    sweep("original", SECRETS);
+    earlierRuns.forEach(disk::delete);
+
+    sweep("original", SECRETS);
+    assertThat(rows("original", SECRETS)).isEqualTo(10);
+  }
+
   private void writeInSnapshot() throws IOException {
     try (ServerEngine snapshot = openSnapshot("copy")) {
       snapshot.drop(ID);

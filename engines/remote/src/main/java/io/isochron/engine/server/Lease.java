@@ -31,6 +31,12 @@ public final class Lease {
   /** With a count, the name of an empty file: some own tokens up to it are no longer noted. */
   private static final String FORGOTTEN = PREFIX + "forgotten.";
 
+  /**
+   * With a run's number, the name of an empty file: that run has signed. The release of format 4
+   * leaves it when it forgets the run's token.
+   */
+  private static final String SIGNER = PREFIX + "signer.";
+
   private static final int MOST_RUNS = 256;
 
   private final Disk disk;
@@ -43,6 +49,11 @@ public final class Lease {
   private final List<String> inherited;
 
   private final long forgottenBefore;
+
+  /** The runs that have signed, and whose tokens that release has forgotten. */
+  private final List<String> forgottenRuns;
+
+  private volatile boolean isSigner;
   private volatile boolean kept;
 
   /** A folder that was emptied takes over whatever its node had. */
@@ -54,6 +65,12 @@ public final class Lease {
     own = noted();
     inherited = own;
     forgottenBefore = forgotten();
+    forgottenRuns =
+        disk.list().stream()
+            .filter(name -> name.startsWith(SIGNER))
+            .map(name -> name.substring(SIGNER.length()))
+            .filter(signer -> inherited.stream().map(Lease::runOf).noneMatch(signer::equals))
+            .toList();
     // Format 4 noted in such files how far each copy was written, and they would now fall behind.
     disk.list().stream().filter(name -> name.startsWith("written.")).forEach(disk::delete);
     kept = disk.list().contains(KEPT);
@@ -96,6 +113,10 @@ public final class Lease {
     }
     String next = (own.isEmpty() ? 1 : count(own.getFirst()) + 1) + "." + run;
     note(next);
+    if (!isSigner) {
+      create(SIGNER + run);
+      isSigner = true;
+    }
     if (!server.replaceWriter(found, next)) {
       throw Mark.moved();
     }
@@ -137,7 +158,9 @@ public final class Lease {
   boolean mayHaveSigned(String signature) {
     return vouchesFor(signature)
         || signature.matches(TOKEN)
-            && (isAmong(inherited, signature) || count(signature) <= forgottenBefore);
+            && (isAmong(inherited, signature)
+                || count(signature) <= forgottenBefore
+                || forgottenRuns.contains(runOf(signature)));
   }
 
   private static boolean isAmong(List<String> lastOfRuns, String token) {
@@ -157,6 +180,10 @@ public final class Lease {
 
   private static long count(String token) {
     return Long.parseLong(token.substring(0, token.indexOf('.')));
+  }
+
+  private static String runOf(String token) {
+    return token.substring(token.indexOf('.') + 1);
   }
 
   private static boolean sameRun(String token, String other) {
@@ -189,6 +216,9 @@ public final class Lease {
         String before = FORGOTTEN + forgotten();
         create(FORGOTTEN + count(token));
         disk.list().stream().filter(before::equals).forEach(disk::delete);
+      }
+      if (!isAmong(own, token)) {
+        disk.list().stream().filter((SIGNER + runOf(token))::equals).forEach(disk::delete);
       }
       if (!own.contains(token)) {
         disk.delete(PREFIX + token);

@@ -115,7 +115,12 @@ final class LeasedServer implements Server {
   /** As {@link ServerEngine#disownEarlierStates}. */
   void disownEarlierStates() {
     renewed();
-    lease.forgetEarlierRuns();
+    takeLock(); // A renewal beside it would have its new token forgotten.
+    try {
+      lease.forgetEarlierRuns();
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**
