@@ -6,7 +6,7 @@
 
 **Fix.** A restore skips by the backup's age too. From version 4, the entry that saves rows saves the counters that have moved. A kept log and a whole backup always have their counters past their rows, so no column has to be scanned.
 
-A narrow sequence could still repeat, since it skipped only a sixteenth of its rest. From version 5 a sequence skips at least 100 million numbers, or else is refused until `setval`. Refusing wherever the whole skip does not fit would stop every `SERIAL` at a failover, so one that lost more than its skip can still repeat.
+A narrow sequence could still repeat, since it skipped only a sixteenth of its rest. From version 5 it is [paced](../sequence-pace.md), and skips all that it can have lost, or else is refused until `setval`.
 
 A counter that was lost beyond the page needed [a further fix](lagging-standby-sequence-behind-rows.md).
 

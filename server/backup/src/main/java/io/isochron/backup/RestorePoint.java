@@ -18,6 +18,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -170,6 +171,11 @@ public final class RestorePoint {
 
   public long delta() {
     return delta;
+  }
+
+  /** The time of the whole backup, by which it has every sequence's numbers. */
+  public Instant baseTime() {
+    return whole.state().stampedAt();
   }
 
   /** What forms the cluster. {@link #finish} must follow. */

@@ -6,9 +6,7 @@ import io.isochron.catalog.state.NameLock;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Sequences;
-import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
-import io.isochron.core.schema.DataType;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,26 +16,13 @@ import java.util.stream.Stream;
 
 /** Gives out the numbers of sequences. Each range is one entry, so no crash can repeat it. */
 final class Counters {
-  /** How many numbers a catalog skips when it goes on from a log that may lack its end. */
-  private static final long SKIPPED = 1L << 32;
-
-  /** And how many more for each microsecond that is lost, which is more than any gateway uses. */
-  private static final long SKIPPED_A_MICROSECOND = 16;
-
-  /** A skip takes at most one part in so many of the numbers that are left. */
-  private static final int PARTS_OF_THE_REST = 16;
-
-  /** A sequence that cannot spare so many, out of half of those, is in doubt until it is set. */
-  private static final long LEAST_SKIPPED = 100_000_000;
-
   private Counters() {}
 
-  /** Returns the id of a new counter, which stands at a number. */
-  static int create(Draft draft, long at, boolean isCalled, boolean isInDoubt) {
+  /** Returns the id of a new counter, which stands where another does. */
+  static int create(Draft draft, Sequences.Counter like) {
     Sequences all = draft.sequences;
     int id = all.lastId() + 1;
-    Sequences.Counter counter =
-        new Sequences.Counter(at, isCalled, draft.branchOf(), isInDoubt, false);
+    Sequences.Counter counter = like.ofWrite(draft.branchOf());
     draft.sequences =
         new Sequences(all.byName(), Draft.persistent(all.counters()).plus(id, counter), id);
     return id;
@@ -49,7 +34,7 @@ final class Counters {
     Sequences.Counter counter = counterOf(draft, sequence, take.write());
     if (counter.isInDoubt()) {
       throw SqlState.SEQUENCE_EXHAUSTED.error(
-          "nextval: sequence \"%s\" may have given out numbers that a restore, a recovery or a failover has lost, and is too narrow to skip them; setval() it to the last number in use"
+          "nextval: sequence \"%s\" may have given out numbers that a restore, a recovery or a failover has lost, and is too narrow to skip them all; setval() it to the last number in use"
               .formatted(sequence.name()));
     }
     long first = counter.last();
@@ -63,15 +48,16 @@ final class Counters {
               .formatted(
                   options.increment() > 0 ? "maximum" : "minimum", sequence.name(), options.end()));
     }
-    long last = first + (options.available(first, take.count()) - 1) * options.increment();
-    put(draft, sequence, last, true, false);
+    long count = options.available(first, take.count());
+    long dueAt = LostNumbers.pace(draft, sequence, count);
+    put(draft, sequence, counter.at(first + (count - 1) * options.increment(), true).paced(dueAt));
     draft.answer = first;
   }
 
   static void set(Draft draft, Command.SetCounter set) {
     Sequence sequence = set.sequence();
     Sequences.Counter old = counterOf(draft, sequence, set.write());
-    put(draft, sequence, set.value(), set.isCalled(), false);
+    put(draft, sequence, old.at(set.value(), set.isCalled()));
     if (draft.entryFormat >= 4 && wentBack(sequence, old, draft.sequences.counterOf(sequence))) {
       // The event gives this a place in the stream, before which a restore needs the old counter.
       draft.recorder.add(
@@ -100,7 +86,7 @@ final class Counters {
         lost.put(
             sequence.counter(),
             new Sequences.Counter(
-                old.last(), old.isCalled(), old.madeBy(), old.isInDoubt(), isFinal));
+                old.last(), old.isCalled(), old.madeBy(), old.isInDoubt(), isFinal, old.dueAt()));
       }
     }
     return lost;
@@ -138,11 +124,8 @@ final class Counters {
                         .anyMatch(it -> it.counter() != sequence.counter()));
   }
 
-  private static void put(
-      Draft draft, Sequence sequence, long last, boolean isCalled, boolean isInDoubt) {
+  static void put(Draft draft, Sequence sequence, Sequences.Counter counter) {
     Sequences all = draft.sequences;
-    Sequences.Counter counter =
-        new Sequences.Counter(last, isCalled, all.counterOf(sequence).madeBy(), isInDoubt, false);
     draft.sequences =
         all.withCounters(Draft.persistent(all.counters()).plus(sequence.counter(), counter));
   }
@@ -164,52 +147,5 @@ final class Counters {
             .map(Map.Entry::getKey)
             .toList();
     draft.sequences = all.withCounters(Draft.persistent(all.counters()).minusAll(unused));
-  }
-
-  /**
-   * Moves each sequence past the numbers that lost entries may have given out, or else stops it.
-   */
-  static void skipLost(Draft draft, long lostMicros) {
-    for (Sequence sequence : draft.sequences.byName().values()) {
-      Sequence.Options options = sequence.options();
-      Sequences.Counter counter = draft.sequences.counterOf(sequence);
-      long left = options.stepsBetween(counter.last(), usableEnd(draft, sequence));
-      long steps =
-          Math.min(
-              SKIPPED + SKIPPED_A_MICROSECOND * Math.max(0, lostMicros), left / PARTS_OF_THE_REST);
-      boolean isInDoubt = false;
-      if (draft.entryFormat >= 5
-          && steps < LEAST_SKIPPED
-          && !options.cycles()
-          && !counter.isFinal()) {
-        isInDoubt = left / 2 < LEAST_SKIPPED;
-        steps = isInDoubt ? 0 : LEAST_SKIPPED;
-      }
-      put(
-          draft,
-          sequence,
-          counter.last() + steps * options.increment(),
-          counter.isCalled(),
-          isInDoubt || counter.isInDoubt());
-    }
-  }
-
-  /** A sequence's last number that fits each integer column whose default it is. */
-  private static long usableEnd(Draft draft, Sequence sequence) {
-    long most = Long.MAX_VALUE;
-    for (Table table : draft.tables.values()) {
-      for (var computed : table.schema().defaults().entrySet()) {
-        DataType type = table.schema().column(computed.getKey()).type();
-        if (computed.getValue().uses(sequence.id())) {
-          most =
-              Math.min(
-                  most,
-                  type.equals(DataType.SMALLINT)
-                      ? Short.MAX_VALUE
-                      : type.equals(DataType.INTEGER) ? Integer.MAX_VALUE : most);
-        }
-      }
-    }
-    return Math.clamp(sequence.options().end(), -most - 1, most);
   }
 }

@@ -6,8 +6,6 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -66,9 +64,7 @@ final class Nodes {
                         draft.before.lastDelta(),
                         recover.nextDelta(),
                         String.join(", ", members))));
-    Counters.skipLost(
-        draft,
-        recover.nextDelta() - ChronoUnit.MICROS.between(Instant.EPOCH, draft.before.stampedAt()));
+    LostNumbers.skipUpTo(draft, recover.nextDelta());
     // No lost move can have had that epoch, so the files of all of them are swept.
     for (Table table : draft.tables.values()) {
       draft.put(table.withHistory(table.history().inEpoch(recover.nextDelta())));

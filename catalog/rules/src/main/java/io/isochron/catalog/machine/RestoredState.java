@@ -13,8 +13,6 @@ import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -150,8 +148,7 @@ public final class RestoredState {
       Repairs.separateViews(draft); // The backup may be of a standby, which has not done that.
     }
     draft.skipAtNextDelta(nextDelta);
-    Counters.skipLost(
-        draft, nextDelta - ChronoUnit.MICROS.between(Instant.EPOCH, restored.stampedAt()));
+    LostNumbers.skipUpTo(draft, nextDelta);
     return draft.state();
   }
 

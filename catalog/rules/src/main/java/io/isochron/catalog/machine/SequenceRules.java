@@ -21,7 +21,7 @@ final class SequenceRules {
     if (draft.sequences.byName().size() >= MOST) {
       throw SqlState.LIMIT_EXCEEDED.error("there are " + MOST + " sequences; drop some first");
     }
-    int id = Counters.create(draft, create.options().start(), false, false);
+    int id = Counters.create(draft, Sequences.Counter.startingAt(create.options().start()));
     put(
         draft,
         new Sequence(id, create.name(), create.options(), id, existing(draft, create.ownedBy())));
@@ -47,10 +47,9 @@ final class SequenceRules {
     }
     int counter = old.counter();
     if (alter.restart() != null) {
-      counter = Counters.create(draft, at, false, false);
+      counter = Counters.create(draft, draft.sequences.counterOf(old).at(at, false));
     } else if (draft.entryFormat >= 4 && !options.equals(old.options())) {
-      Sequences.Counter former = draft.sequences.counterOf(old);
-      counter = Counters.create(draft, at, former.isCalled(), former.isInDoubt());
+      counter = Counters.create(draft, draft.sequences.counterOf(old));
     }
     remove(draft, old);
     put(

@@ -15,7 +15,6 @@ import io.isochron.catalog.state.StreamPosition;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -263,7 +262,7 @@ public final class Sites {
       draft.skipAtNextDelta(promote.nextDelta());
       draft.recorder.addByOperator(
           AuditEvents.restore(upstream.position().cluster(), last, draft.clusterId));
-      Counters.skipLost(draft, draft.entryFormat >= 4 ? lostMicros(draft, upstream) : 0);
+      LostNumbers.skipSince(draft, draft.entryFormat >= 4 ? upstream.completeUntil() : draft.stamp);
     } else if (promote.kind() == SiteCommand.Promote.Kind.SWITCHOVER && !upstream.recovered()) {
       record(draft, DeltaRecord.PROMOTE, taken);
     } else {
@@ -285,11 +284,7 @@ public final class Sites {
     Lineage lineage = draft.lineage;
     draft.skipTo(next, last, DeltaRecord.PROMOTE);
     draft.lineage = lineage.plus(new DeltaGaps.Gap(last, last, next, known, draft.stamp));
-    Counters.skipLost(draft, lostMicros(draft, upstream));
-  }
-
-  private static long lostMicros(Draft draft, Site.Upstream upstream) {
-    return ChronoUnit.MICROS.between(upstream.completeUntil(), draft.stamp);
+    LostNumbers.skipSince(draft, upstream.completeUntil());
   }
 
   /** A standby's lost deltas come again under the same numbers, so its recovery skips none. */

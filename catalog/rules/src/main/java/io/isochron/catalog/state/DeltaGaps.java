@@ -61,7 +61,7 @@ public record DeltaGaps(List<Gap> gaps) {
   /**
    * How far the numbers run ahead of the clock. A lead of a few days is only that of an old stamp.
    */
-  private long lead() {
+  public long lead() {
     return gaps.stream()
         .mapToLong(it -> it.next - micros(requireNonNullElse(it.until, it.from)))
         .filter(lead -> lead >= BLIND_JUMP / 2)

@@ -16,6 +16,9 @@ import java.util.Optional;
 public record Sequences(Map<String, Sequence> byName, Map<Integer, Counter> counters, int lastId) {
   public static final Sequences NONE = new Sequences(Map.of(), Map.of(), 0);
 
+  /** The most numbers that one entry takes, unless its sequence's cache is larger. */
+  public static final long MOST_AT_ONCE = 1_000_000;
+
   /**
    * How far a sequence has got.
    *
@@ -23,13 +26,36 @@ public record Sequences(Map<String, Sequence> byName, Map<Integer, Counter> coun
    * @param madeBy a write; while that is open, a savepoint of it may still need the counter
    * @param isInDoubt whether lost entries may have given out later numbers
    * @param isFinal whether it stood here as its sequence was dropped, so that none can have
+   * @param dueAt when the numbers so far would be given out at an even pace, in microseconds
    */
   public record Counter(
       long last,
       boolean isCalled,
       long madeBy,
       @Since(5) boolean isInDoubt,
-      @Since(5) boolean isFinal) {}
+      @Since(5) boolean isFinal,
+      @Since(5) long dueAt) {
+    public static Counter startingAt(long first) {
+      return new Counter(first, false, 0, false, false, 0);
+    }
+
+    /** It is in no doubt there. */
+    public Counter at(long number, boolean isGiven) {
+      return new Counter(number, isGiven, madeBy, false, false, dueAt);
+    }
+
+    public Counter inDoubt() {
+      return new Counter(last, isCalled, madeBy, true, false, dueAt);
+    }
+
+    public Counter paced(long due) {
+      return new Counter(last, isCalled, madeBy, isInDoubt, isFinal, due);
+    }
+
+    public Counter ofWrite(long write) {
+      return new Counter(last, isCalled, write, isInDoubt, false, dueAt);
+    }
+  }
 
   /** The names of those that give no number until they are set, in order. */
   public List<String> inDoubt() {

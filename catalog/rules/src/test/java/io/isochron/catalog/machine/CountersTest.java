@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Sequence;
+import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.schema.DataType;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CountersTest {
@@ -77,7 +81,65 @@ class CountersTest {
   void oneThatHasRoomSkipsAHundredMillion() {
     Sequence sequence = create(DataType.INTEGER, 300_000_000);
     assertThat(restoredAfter(0).sequences().inDoubt()).isEmpty();
-    assertThat(restoredAfter(0).sequences().counterOf(sequence).last()).isEqualTo(100_000_001);
+    assertThat(restoredAfter(0).sequences().counterOf(sequence).last()).isEqualTo(101_000_001);
+  }
+
+  /** Takes all the numbers that it can for some seconds, and returns the last. */
+  private long drain(Sequence sequence, int seconds) {
+    Command take = new Command.TakeNumbers(sequence, 0, Sequences.MOST_AT_ONCE);
+    for (int second = 0; second < seconds; second++) {
+      script.clock = script.clock.plusSeconds(1);
+      assertThatThrownBy(() -> IntStream.range(0, 200).forEach(_ -> script.submit(take)))
+          .hasMessageContaining("numbers a second");
+    }
+    return script.state().sequences().counterOf(sequence).last();
+  }
+
+  @Test
+  void aSerialIsSkippedPastAllThatItCanGiveInTheLostTime() {
+    Sequence sequence = create(DataType.INTEGER, Integer.MAX_VALUE);
+    CatalogState restored = restoredAfter(601);
+    assertThat(restored.sequences().inDoubt()).isEmpty();
+    assertThat(drain(sequence, 600))
+        .isBetween(245_000_000L, restored.sequences().counterOf(sequence).last() - 1);
+  }
+
+  @Test
+  void aRecoveredSerialStaysBehindALaterRestoreOfTheSameLog() {
+    Sequence sequence = create(DataType.INTEGER, Integer.MAX_VALUE);
+    CatalogState restored = restoredAfter(70);
+    long now = ChronoUnit.MICROS.between(Instant.EPOCH, script.clock);
+    script.log(new Request.Recover(List.of(), List.of(), List.of(), 0, now)).accepted();
+    assertThat(drain(sequence, 60))
+        .isBetween(110_000_000L, restored.sequences().counterOf(sequence).last() - 1);
+  }
+
+  @Test
+  void aSerialStopsOnceItCouldHaveLostHalfOfItsNumbers() {
+    var _ = create(DataType.INTEGER, Integer.MAX_VALUE);
+    assertThat(restoredAfter(3600).sequences().inDoubt()).isEmpty();
+    assertThat(restoredAfter(7200).sequences().inDoubt()).containsExactly("s");
+  }
+
+  @Test
+  void anUnpacedSerialGoesPastWhatAGatewayCouldTakeOrElseToItsEnd() {
+    var _ = create(DataType.INTEGER, Integer.MAX_VALUE);
+    IntFunction<List<Long>> after =
+        seconds ->
+            LostNumbers.unpaced(script.state(), Duration.ofSeconds(seconds)).stream()
+                .map(Command.SetCounter::value)
+                .toList();
+    assertThat(after.apply(5)).isEmpty();
+    assertThat(after.apply(30)).containsExactly(481_000_001L);
+    assertThat(after.apply(90)).containsExactly((long) Integer.MAX_VALUE);
+  }
+
+  @Test
+  void aWideSequenceIsNotPaced() {
+    Sequence sequence = create(DataType.BIGINT, Long.MAX_VALUE);
+    Command take = new Command.TakeNumbers(sequence, 0, Sequences.MOST_AT_ONCE);
+    IntStream.range(0, 200).forEach(_ -> script.submit(take));
+    assertThat(script.submit(take).answer()).isEqualTo(200_000_001);
   }
 
   private CatalogState restoredAfter(long seconds) {

@@ -5,12 +5,17 @@ import static java.util.Objects.requireNonNullElse;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Sequence;
+import io.isochron.catalog.state.Sequences;
 import io.isochron.coordinator.write.Write;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Backoff;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Locks;
+import io.isochron.core.run.Scheduler;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,8 +69,8 @@ public final class SessionSequences {
     Map<Integer, Range> stock = returned.containsKey(sequence.id()) ? returned : cached;
     Range range = stock.remove(sequence.id());
     if (range == null || !range.sequence.equals(sequence)) {
-      long count = Math.max(wanted, options.cache());
-      long first = run(new Command.TakeNumbers(sequence, write(), count));
+      long count = Math.max(Math.min(wanted, Sequences.MOST_AT_ONCE), options.cache());
+      long first = atItsPace(new Command.TakeNumbers(sequence, write(), count));
       range = new Range(sequence, first, options.available(first, count));
       stock = cached;
     }
@@ -194,6 +199,24 @@ public final class SessionSequences {
   private long write() {
     Write own = session.transaction().ownWrite();
     return own != null ? own.id() : requireNonNullElse(session.settings().write(), 0L);
+  }
+
+  /** A narrow sequence has its numbers wait once it has given out very many. */
+  private long atItsPace(Command.TakeNumbers take) {
+    Scheduler scheduler = session.cluster().scheduler();
+    Deadline deadline = scheduler.deadline(session.settings().maxWait());
+    Backoff pauses = new Backoff(Duration.ofMillis(5), Duration.ofMillis(100));
+    while (true) {
+      try {
+        return run(take);
+      } catch (IsochronException e) {
+        if (e.state() != SqlState.OBJECT_IN_USE || deadline.hasPassed()) {
+          throw e;
+        }
+      }
+      scheduler.sleep(pauses.next());
+      session.cancellation().check();
+    }
   }
 
   private long run(Command command) {

@@ -128,7 +128,7 @@ public final class Promotion {
     return primary != null && !losesNothing();
   }
 
-  private boolean losesNothing() {
+  public boolean losesNothing() {
     return primary != null && !hasRival() && !upstream.needsSnapshot();
   }
 
