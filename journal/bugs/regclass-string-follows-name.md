@@ -6,6 +6,8 @@
 
 **Fix.** `NamingStrings`: a string is stored with its schema, a rename rewrites the definitions that have it, and a drop is refused or cascades. A bare string of an earlier release is taken to mean its holder's schema, or else `public`.
 
-**Left.** A string can still lose its relation to a rename that runs beside its uncommitted definition, or when an index or a sequence goes with a dropped column or constraint. An old bare string is still looked up on the user's path.
+Dropping a column, a constraint or an identity counts as a drop. A definition locks what it names (`Define.used`), so a rename cannot miss it. A write is refused if its path gives a bare string another meaning (`BareStrings`).
+
+**Left.** Below version 5 there is no such lock.
 
 **Test.** `NamingStringsTest`, beside PostgreSQL.

@@ -56,8 +56,15 @@ public sealed interface Command {
    * @param step greater than that of every earlier command to the branch, so that one which its
    *     gateway has given up on cannot take effect late
    * @param absent the names of relations that the statement has found missing, which must stay so
+   * @param used those of relations that its {@code regclass} strings name, which must keep them
    */
-  record Define(long write, long step, List<As> parts, List<String> absent) implements Command {}
+  record Define(
+      long write, long step, List<As> parts, List<String> absent, @Since(5) List<String> used)
+      implements Command {
+    public Define(long write, long step, List<As> parts, List<String> absent) {
+      this(write, step, parts, absent, List.of());
+    }
+  }
 
   /** Puts a write's branch back as it was, and frees the names that it has locked since. */
   record RewindBranch(long write, long step, Branch.Mark to) implements Command {}

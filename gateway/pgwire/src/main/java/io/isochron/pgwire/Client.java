@@ -29,6 +29,11 @@ public interface Client {
     return false;
   }
 
+  /** Whether it asks for only some rows of the statement that is starting. */
+  default boolean limitsRows() {
+    return false;
+  }
+
   /**
    * Throws if the end of the connection reached this machine before the call. Blocks, so it is not
    * for the event loop.

@@ -162,6 +162,11 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   }
 
   @Override
+  public boolean limitsRows() {
+    return queries.limitsRows();
+  }
+
+  @Override
   public boolean syncsNext() {
     // Some drivers send Flush after every message.
     return queries.isMidway()

@@ -116,6 +116,7 @@ record ParsedStatement(
         };
     Portal portal = new Portal(step, columns, formats, this::noteTold, unseen::get, held);
     portal.needsSync = bound::needsSync;
+    portal.names = bound::noteNames;
     return portal;
   }
 

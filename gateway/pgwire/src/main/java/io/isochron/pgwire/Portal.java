@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement, whose rows the client may fetch a few at a time. */
@@ -26,6 +27,10 @@ final class Portal {
   /** As {@link Prepared#needsSync}. */
   BooleanSupplier needsSync = () -> false;
 
+  /** As {@link Prepared#noteNames}. */
+  Supplier<Runnable> names = () -> () -> {};
+
+  private Runnable requireSameNames = () -> {};
   private Session.@Nullable Step unstarted;
   private @Nullable RowSource source;
   private ValueFormat[] formats = {};
@@ -68,9 +73,14 @@ final class Portal {
     return unstarted == null;
   }
 
+  void noteNames() {
+    requireSameNames = names.get();
+  }
+
   CompletableFuture<Result> start() {
     Session.Step step = requireNonNull(unstarted);
     unstarted = null;
+    requireSameNames.run();
     return step.run();
   }
 

@@ -41,6 +41,14 @@ public interface Prepared {
     return false;
   }
 
+  /**
+   * Notes what its names mean, for a portal that other statements may overtake. Returns what throws
+   * if they have come to mean something else. Neither waits.
+   */
+  default Runnable noteNames() {
+    return () -> {};
+  }
+
   /** Runs the statement with one vector of one row for each parameter. */
   CompletableFuture<Result> execute(Vector[] parameters);
 

@@ -57,6 +57,10 @@ final class Queries {
   /** The portal of the latest Bind, as long as nothing but Describe and Flush has followed. */
   private @Nullable Portal justBound;
 
+  /** That portal, until anything else is bound or run. */
+  private @Nullable Portal unovertaken;
+
+  private volatile boolean limitsRows;
   private boolean atRest;
 
   /** Whether a simple query has come that the session has not been given yet. */
@@ -81,6 +85,11 @@ final class Queries {
   /** Whether the last thing said was that the client may begin a transaction. */
   boolean isAtRest() {
     return atRest;
+  }
+
+  /** As {@link Client#limitsRows}. Any thread may ask. */
+  boolean limitsRows() {
+    return limitsRows;
   }
 
   /** Whether {@link #carryOn} has work to do before the next message. */
@@ -312,6 +321,7 @@ final class Queries {
           bound.savepoint = session.latestSavepoint();
           names.addPortal(portal, bound);
           justBound = bound;
+          turnTo(bound);
           pending = null;
           replies.bindComplete();
         });
@@ -392,8 +402,19 @@ final class Queries {
   }
 
   private void run(Portal portal, long limit) {
+    turnTo(portal);
+    unovertaken = null;
+    limitsRows = limit != ALL_ROWS;
     portal.savepoint = session.latestSavepoint();
     conversation.await(portal.start(), result -> deliver(result, portal, limit));
+  }
+
+  /** Other statements may now run before a portal that has been bound. */
+  private void turnTo(Portal next) {
+    if (unovertaken != null && !unovertaken.equals(next)) {
+      unovertaken.noteNames();
+    }
+    unovertaken = next;
   }
 
   private void deliver(Result result, Portal portal, long limit) {

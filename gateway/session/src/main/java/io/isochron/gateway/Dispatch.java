@@ -38,6 +38,7 @@ import io.isochron.pgwire.ResultColumn;
 import io.isochron.pgwire.Session;
 import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
+import io.isochron.sql.statement.TypeStatement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -177,6 +178,8 @@ final class Dispatch {
           define(last, () -> IndexDefinitions.create(session, create));
       case Statement.CreateUniqueIndex create ->
           define(last, () -> IndexDefinitions.create(session, create));
+      case Statement.OfTypes(TypeStatement.Drop it) ->
+          drop(last, it.cascade(), () -> TypeDefinitions.run(session, it));
       case Statement.OfTypes(var definition) ->
           define(last, () -> TypeDefinitions.run(session, definition));
       case Statement.OfSequences(var definition) ->
@@ -221,7 +224,7 @@ final class Dispatch {
       case Statement.DiscardTemporary _ ->
           session.temporary().name() == null
               ? done(new Result.Completed("DISCARD TEMP"))
-              : define(last, () -> TemporaryTables.discard(session));
+              : drop(last, true, () -> TemporaryTables.discard(session));
       case Statement.Deallocate(String name) -> done(named.deallocate(name));
       case Statement.Prepare prepare ->
           blocking(

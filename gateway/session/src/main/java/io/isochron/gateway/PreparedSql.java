@@ -271,6 +271,11 @@ final class PreparedSql implements Prepared {
   }
 
   @Override
+  public Runnable noteNames() {
+    return plan == null ? () -> {} : new BoundNames(session, text, plan)::requireSame;
+  }
+
+  @Override
   public boolean needsSync() {
     return statement instanceof Statement.Query
         && Queries.commitsAhead(session, requireNonNull(plan));

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isochron.core.error.SqlState;
 import io.isochron.testkit.postgres.PostgresServer;
 import java.io.IOException;
+import java.io.StringReader;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
@@ -153,6 +156,47 @@ class CurrentNumberAgreementTest extends GatewayTest {
       one.refuses(SqlState.NOT_SUPPORTED, statement);
     }
     assertThat(one.run("SELECT count(*) FROM (TABLE #t UNION ALL TABLE #d) x")).isEqualTo("0");
+  }
+
+  @Test
+  void aCopyChecksEachRowAgainstItsOwnNumber() throws SQLException, IOException {
+    one.run("CREATE SEQUENCE #s");
+    for (String key : List.of("PRIMARY KEY (id)", "PRIMARY KEY (v)", "UNIQUE (v)")) {
+      one.run(
+          "CREATE TABLE #c (id INT DEFAULT nextval('#s') CHECK (id = currval('#s')), v INT, %s)"
+              .formatted(key));
+      String copy = "COPY %sc (v) FROM STDIN".formatted(table);
+      assertThat(one.copies().copyIn(copy, new StringReader("1\n2\n3\n"))).isEqualTo(3);
+      assertThat(one.run("SELECT count(*) FROM #c WHERE id = currval('#s') - 3 + v"))
+          .isEqualTo("3");
+      Sql.refused(
+          SqlState.NOT_SUPPORTED,
+          () -> one.copies().copyIn(copy + " WHERE v < lastval()", new StringReader("4\n")));
+      one.run("DROP TABLE #c PURGE");
+    }
+  }
+
+  @Test
+  void aPortalDrawsAsItsRowsAreFetched() throws SQLException {
+    two.run("CREATE SEQUENCE #s");
+    two.connection().setAutoCommit(false);
+    try (Statement portal = two.connection().createStatement()) {
+      portal.setFetchSize(2);
+      ResultSet rows =
+          portal.executeQuery("SELECT nextval('%ss') FROM generate_series(1, 4)".formatted(table));
+      assertThat(two.run("SELECT currval('#s')")).isEqualTo("2");
+      assertThat(two.run("SELECT nextval('#s')")).isEqualTo("3");
+      assertThat(Sql.text(rows)).isEqualTo(two.run("VALUES (1), (2), (4), (5)"));
+    }
+  }
+
+  @Test
+  void aSerialWaitsForItsPaceAfterItsBurst() throws SQLException {
+    one.run("CREATE SEQUENCE #s AS INTEGER CACHE 500000");
+    for (int i = 0; i < 204; i++) {
+      assertThat(one.run("SELECT nextval('#s')")).isEqualTo(String.valueOf(i * 500_000 + 1));
+      one.run("DISCARD SEQUENCES");
+    }
   }
 
   @Test

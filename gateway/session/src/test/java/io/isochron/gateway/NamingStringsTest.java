@@ -22,6 +22,10 @@ class NamingStringsTest extends GatewayTest {
       CREATE INDEX #x ON #b (a) | ALTER INDEX #x RENAME TO #y | CREATE INDEX #x ON #b (k) | DROP INDEX #y
       CREATE UNIQUE INDEX #x ON #b (a) | ALTER TABLE #b ADD CONSTRAINT #y UNIQUE USING INDEX #x | CREATE SEQUENCE #x | DROP TABLE #b
       ALTER TABLE #b ADD CONSTRAINT #x PRIMARY KEY (k) | ALTER TABLE #b RENAME CONSTRAINT #x TO #y | CREATE SEQUENCE #x | DROP TABLE #b
+      CREATE INDEX #x ON #b (a) | ALTER INDEX #x RENAME TO #y | SELECT 1 | ALTER TABLE #b DROP a
+      CREATE SEQUENCE #x OWNED BY #b.a | ALTER SEQUENCE #x RENAME TO #y | SELECT 1 | ALTER TABLE #b DROP a
+      ALTER TABLE #b ADD CONSTRAINT #y UNIQUE (a); ALTER INDEX #y RENAME TO #x | ALTER INDEX #x RENAME TO #y | SELECT 1 | ALTER TABLE #b DROP CONSTRAINT #y
+      ALTER TABLE #b ADD CONSTRAINT #x PRIMARY KEY (k) | ALTER INDEX #x RENAME TO #y | SELECT 1 | ALTER TABLE #b DROP CONSTRAINT #y
       CREATE VIEW #x AS SELECT 1 | SELECT 1 | SELECT 1 | DROP VIEW #x
       """
           .lines()
@@ -109,6 +113,32 @@ class NamingStringsTest extends GatewayTest {
     assertThat(one.run("INSERT INTO #t (i, c) VALUES (1, '#y') RETURNING d"))
         .isEqualTo(table + "y");
     assertThat(one.run("SELECT n FROM #v")).isEqualTo(table + "y");
+  }
+
+  @Test
+  void aBareStringIsRefusedOnAPathThatGivesItAnotherMeaning() throws SQLException {
+    one.run(
+        "SET check_function_bodies = off; CREATE TABLE #t (i INT, d TEXT DEFAULT '#x'::regclass)");
+    one.run("CREATE SEQUENCE #x; CREATE SCHEMA #s; CREATE SEQUENCE #s.#x");
+    one.run("SET search_path = #s, public");
+    one.refuses(SqlState.NOT_SUPPORTED, "INSERT INTO #t (i) VALUES (1)");
+    one.run("SET search_path = public, #s; INSERT INTO #t (i) VALUES (1)");
+  }
+
+  @Test
+  void aRenameAndAnUncommittedDefinitionWaitForEachOther() throws SQLException {
+    one.run(
+        "CREATE TABLE #b (k INT PRIMARY KEY, a INT CONSTRAINT #u UNIQUE); CREATE INDEX #i ON #b (a)");
+    two.run("SET lock_timeout = 1");
+    for (String name : List.of("#b_pkey", "#u", "#i", "#b")) {
+      String define = "CREATE TABLE #t (d TEXT DEFAULT '%s'::regclass)".formatted(name);
+      String rename = "ALTER TABLE %s RENAME TO #y".formatted(name);
+      for (List<String> order : List.of(List.of(define, rename), List.of(rename, define))) {
+        one.run("BEGIN; " + order.getFirst());
+        two.refuses(SqlState.TABLE_BUSY, order.getLast());
+        one.run("ROLLBACK");
+      }
+    }
   }
 
   @Test

@@ -115,6 +115,9 @@ public final class Branches {
     boolean makesDelta = branch.edits().makeDelta();
     CatalogState seen = over(draft.before, branch, ownDelta);
     Set<NameLock> locks = new LinkedHashSet<>(locksOfAbsent(seen, write, define.absent()));
+    define
+        .used()
+        .forEach(it -> locks.add(new NameLock(NameLock.Kind.RELATION, it, NameLock.Mode.USE)));
     List<AuditEvent> events = new ArrayList<>();
     PSortedMap<Integer, Table> created = Draft.persistent(branch.created());
     for (Command.As part : define.parts()) {

@@ -49,9 +49,9 @@ public final class WriteBranch {
   }
 
   /** Runs one statement's definitions, as a {@link Command.Define}. Blocks. */
-  public void define(List<Command.As> parts, List<String> absent) {
+  public void define(List<Command.As> parts, List<String> absent, List<String> used) {
     CatalogState earlier = writes.peers().catalog().state();
-    long entry = send(new Command.Define(write, ++step, parts, absent));
+    long entry = send(new Command.Define(write, ++step, parts, absent, used));
     OpenWrite open = Write.requireOpen(writes.peers().catalog().state(), write);
     Map<Long, Patch> patches = open.shared() ? open.patches() : own.patches();
     for (int table :

@@ -110,6 +110,14 @@ public final class Alterations {
       Table table = ReadRules.toDefine(session, state, statement.table());
       session.rights(state).require(Right.OWNER, table);
       new Alterations(session, view, table).run(step);
+      switch (alteration) {
+        case Alteration.DropColumn drop -> NamingStrings.afterDrop(session, state, drop.cascade());
+        case Alteration.OfConstraints(ConstraintAlteration.Drop drop) ->
+            NamingStrings.afterDrop(session, state, drop.cascade());
+        case Alteration.OfConstraints(ConstraintAlteration.DropIdentity _) ->
+            NamingStrings.afterDrop(session, state, false);
+        default -> {}
+      }
     }
     return new Result.Completed(TAG);
   }

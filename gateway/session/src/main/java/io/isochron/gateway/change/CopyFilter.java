@@ -6,6 +6,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.Query;
+import io.isochron.executor.context.SequenceCall;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.read.OwnChanges;
@@ -62,6 +63,10 @@ final class CopyFilter {
       throw SqlState.UNDEFINED_PARAMETER.error("there is no parameter $1");
     }
     query = Query.prepare(planned.plan());
+  }
+
+  List<SequenceCall> sequenceCalls() {
+    return query.sequenceCalls();
   }
 
   /** The rows that meet the condition. */

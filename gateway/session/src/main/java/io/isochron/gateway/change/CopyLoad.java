@@ -23,6 +23,7 @@ import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.context.SequenceCall;
 import io.isochron.executor.plan.Expr;
 import io.isochron.gateway.constraint.Expressions;
 import io.isochron.gateway.session.SessionState;
@@ -46,6 +47,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +88,11 @@ public final class CopyLoad {
   private final @Nullable CopyFilter filter;
   private final CopyOptions options;
   private long skipped;
+
+  /** Whether a check uses a sequence, and whether it or the defaults then see each other's rows. */
+  private final boolean checksUseSequences;
+
+  private final boolean takesTurns;
 
   /** The position of {@code sys_op} among the columns, or -1. */
   private final int opColumn;
@@ -158,6 +165,26 @@ public final class CopyLoad {
         statement.where() == null
             ? null
             : new CopyFilter(session, statement.where(), statement.table().name(), names, types);
+    List<SequenceCall> ofChecks = layout.sequenceCalls(false);
+    checksUseSequences = !ofChecks.isEmpty();
+    takesTurns = checksUseSequences && Expressions.shareNumbers(session, ofChecks);
+    if (takesTurns) {
+      writer.takeTurns();
+    }
+    if (filter != null) {
+      requireApart(filter.sequenceCalls());
+    }
+  }
+
+  /** A row's defaults are computed only once it has met the condition. */
+  private void requireApart(List<SequenceCall> ofFilter) {
+    List<SequenceCall> ofRows = ofFilter.isEmpty() ? List.of() : layout.sequenceCalls(true);
+    if (!ofRows.isEmpty()
+        && Expressions.shareNumbers(
+            session, Stream.concat(ofFilter.stream(), ofRows.stream()).toList())) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "COPY's WHERE cannot share a sequence's current number with a default or a check");
+    }
   }
 
   /** Opens the stream before the client is told to send, which is what orders repeated keys. */
@@ -293,14 +320,25 @@ public final class CopyLoad {
     // A condition may ask the session, so it is tested in the stream's order. Keys are drawn in it
     // too.
     Runnable send =
-        where == null && !layout.generatesKeys()
+        where == null && !layout.generatesKeys() && !checksUseSequences
             ? arrange(rows, bytes)
-            : () -> arrange(where == null ? rows : where.apply(rows), bytes).run();
+            : () -> sendInOrder(where == null ? rows : where.apply(rows), bytes);
     return () -> {
       skipped += bad;
       options.requireFewSkipped(skipped);
       send.run();
     };
+  }
+
+  private void sendInOrder(CopyRows rows, int bytes) {
+    if (!takesTurns) {
+      arrange(rows, bytes).run();
+      return;
+    }
+    for (int row = 0; row < rows.rows(); row++) {
+      session.cancellation().check();
+      arrange(rows.select(new int[] {row}), 0).run();
+    }
   }
 
   private Runnable arrange(CopyRows rows, int bytes) {

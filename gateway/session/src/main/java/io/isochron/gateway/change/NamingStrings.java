@@ -4,7 +4,6 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Comment;
-import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
@@ -30,7 +29,6 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,15 +206,9 @@ public final class NamingStrings {
     return gone.isPresent();
   }
 
-  /** An earlier release stored bare names. One is taken to lie beside its holder, or in public. */
   private Optional<String> gone(String string, String holder) {
     return ViewStrings.nameIn(string).stream()
-        .flatMap(
-            name ->
-                (name.schema() != null
-                        ? Stream.of(name.schema())
-                        : Stream.of(state().access().schemaOf(holder), Namespace.PUBLIC))
-                    .map(schema -> Namespace.storedName(schema, name.name())))
+        .flatMap(name -> BareStrings.meanings(state(), name, holder))
         .filter(existed)
         .findFirst()
         .filter(isGone);

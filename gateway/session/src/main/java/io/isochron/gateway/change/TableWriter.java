@@ -144,6 +144,7 @@ final class TableWriter {
   }
 
   ChangeLayout layout(List<Column> named) {
+    BareStrings.requireUsualMeanings(session, table());
     return new ChangeLayout(table(), named, session);
   }
 

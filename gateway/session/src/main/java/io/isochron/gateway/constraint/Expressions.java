@@ -8,6 +8,7 @@ import io.isochron.core.schema.Schema;
 import io.isochron.core.schema.StoredExpression;
 import io.isochron.executor.Query;
 import io.isochron.executor.context.QueryContext;
+import io.isochron.executor.context.SequenceCall;
 import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
@@ -107,6 +108,11 @@ public final class Expressions {
           }
         };
     return gather(query.types(), query.run(context)::drain);
+  }
+
+  /** Whether one of some calls may read or set the number that another draws. It blocks. */
+  public static boolean shareNumbers(SessionState session, List<SequenceCall> calls) {
+    return new GivenRows(session, Parameters.NONE, Map.of()).expect(calls);
   }
 
   /** So many values of an expression that reads no column. */

@@ -78,6 +78,7 @@ public final class Queries {
   }
 
   public Result.Rows select(CompiledPlan plan) {
+    isOfCursor |= session.limitsRows();
     return result(session, plan.columns(), start(plan));
   }
 

@@ -66,14 +66,20 @@ public final class ViewStrings {
 
   /**
    * Refuses a new definition with a string that names nothing, or no sequence where it must. A dump
-   * turns this off, since it may have a definition ahead of what its strings name.
+   * turns this off, since it may have a definition ahead of what its strings name. What they do
+   * name is held for the definition.
    */
   public static void requireNamed(String text, CatalogState state, SessionState session) {
-    if (!RelationStrings.mayBeIn(text)
-        || !session.settings().get(Setting.CHECK_FUNCTION_BODIES).equals("on")) {
+    if (!RelationStrings.mayBeIn(text)) {
       return;
     }
     RelationStrings strings = RelationStrings.in(text);
+    for (Token string : strings.all()) {
+      find(string.text(), state, session.searchPath()).ifPresent(session.definitions()::uses);
+    }
+    if (!session.settings().get(Setting.CHECK_FUNCTION_BODIES).equals("on")) {
+      return;
+    }
     for (Token string : strings.all()) {
       if (nameIn(string.text()).isPresent()
           && find(string.text(), state, session.searchPath()).isEmpty()) {

@@ -20,6 +20,8 @@ import io.isochron.pgwire.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -52,6 +54,9 @@ public final class OwnDefinitions {
 
   /** Those of the running statement. */
   private NamedTables named;
+
+  /** The stored names in the strings of the definition that is about to be submitted. */
+  private final Set<String> used = new TreeSet<>();
 
   OwnDefinitions(SessionState session) {
     this.session = session;
@@ -168,6 +173,7 @@ public final class OwnDefinitions {
         return named.settle(
             _ -> {
               resolvedOn = null;
+              used.clear();
               return statement.get();
             });
       } catch (IsochronException e) {
@@ -253,6 +259,25 @@ public final class OwnDefinitions {
     }
   }
 
+  /** The next definition names a relation in a string, and holds up its rename or its drop. */
+  public void uses(String stored) {
+    used.add(stored);
+  }
+
+  /** A primary key's index is renamed and dropped under the lock on its table. */
+  private List<String> locksOf(List<String> names) {
+    CatalogState state = session.cluster().catalog().state();
+    if (names.isEmpty() || state.formatVersion() < 5) {
+      return List.of();
+    }
+    RelationNames own = new RelationNames(known().state());
+    return names.stream().map(it -> own.keyedBy(it).map(Table::name).orElse(it)).toList();
+  }
+
+  private Optional<String> lostName(List<String> names) {
+    return names.stream().filter(it -> new RelationNames(known().state()).count(it) == 0).findAny();
+  }
+
   /**
    * Adds all the commands of the running statement. The catalog checks the user's right to them.
    */
@@ -274,7 +299,10 @@ public final class OwnDefinitions {
       write.expectByKey(); // Others wait for it, however slow the cluster is just now.
     }
     session.transaction().checks().forgetStaged();
-    Runnable define = () -> pastBusyTables(() -> write.branch().define(parts, absent));
+    List<String> names = List.copyOf(used);
+    used.clear();
+    List<String> locks = locksOf(names);
+    Runnable define = () -> pastBusyTables(() -> write.branch().define(parts, absent, locks));
     if (hasSubmitted) {
       var _ = queues().pastNameLocks(session.patience(), Futures.asSupplier(define));
       Optional<String> shared = overtakenName(write);
@@ -282,10 +310,17 @@ public final class OwnDefinitions {
         throw SqlState.DUPLICATE_TABLE.error(
             "relation \"%s\" already exists".formatted(shared.get()));
       }
+      Optional<String> lost = lostName(names);
+      if (lost.isPresent()) {
+        throw SqlState.UNDEFINED_TABLE.error(
+            "relation \"%s\" has been renamed or dropped meanwhile".formatted(lost.get()));
+      }
     } else {
       Runnable takeBack = write.branch().savepoint();
       define.run();
-      if (locksOvertakenTable(write) || overtakenName(write).isPresent()) {
+      if (locksOvertakenTable(write)
+          || overtakenName(write).isPresent()
+          || lostName(names).isPresent()) {
         takeBack.run();
         throw new NamedTables.Outdated();
       }

@@ -219,6 +219,11 @@ public final class SessionState {
     return client.syncsNext();
   }
 
+  /** As {@link Client#limitsRows}. */
+  public boolean limitsRows() {
+    return client.limitsRows();
+  }
+
   /** As {@link Client#warn}. */
   public void warn(IsochronException warning) {
     client.warn(warning);
