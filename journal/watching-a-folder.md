@@ -45,6 +45,7 @@ A file that is renamed in the tick of its last write has the same bytes and time
 | A last line break | No | Writers flush at the ends of rows |
 | `_SUCCESS` in a folder | No | `rsync` copies it before `part-0` |
 | A lease, which sees every local writer | No | A writer that died, or that appends with `>>`, has the file closed |
+| A lease together with a ctime past the mtime | No | A `chmod` of what such a writer left looks the same. The folder's own mtime could vouch only for its last rename, never for a backlog |
 
 The cost: a text file that is renamed in while no loader listens, or from another machine, now waits. `--assume-whole` restores that for those who can promise it.
 

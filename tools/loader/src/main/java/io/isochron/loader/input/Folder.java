@@ -3,6 +3,7 @@ package io.isochron.loader.input;
 import io.isochron.config.TextFiles;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A folder whose files are a table's rows, as Spark, Hive, Arrow and DuckDB write one. */
 public final class Folder {
@@ -24,7 +26,7 @@ public final class Folder {
   private static final Pattern STAGING = Pattern.compile("_temporary|\\.(?:spark|hive)-staging.*");
 
   private static final Pattern BOOKKEEPING =
-      Pattern.compile("\\..*|_SUCCESS|_(?:common_)?metadata|_(?:started|committed)_.*|_temporary");
+      Pattern.compile("\\..*|_SUCCESS|_(?:common_)?metadata|_(?:started|committed)_.*");
 
   private final Path root;
   private final Consumer<String> notes;
@@ -46,32 +48,35 @@ public final class Folder {
    */
   public static List<Path> files(Path root, Consumer<String> notes) {
     // A table's log may lie above one of its partitions.
-    for (Path above = root.toAbsolutePath().normalize();
-        Partition.isOne(above) || above.endsWith("data"); ) {
+    for (Path above = Partition.target(root); Partition.isOne(above) || above.endsWith("data"); ) {
       above = above.resolve("..").normalize();
       requireNoTableLog(root, above);
     }
     Folder folder = new Folder(root, notes);
-    folder.add(root, false);
+    folder.add(root, null);
     return folder.checked();
   }
 
-  private void add(Path folder, boolean isDone) {
+  /**
+   * @param outerSuccess the nearest _SUCCESS in the folders above
+   */
+  private void add(Path folder, @Nullable File outerSuccess) {
     requireNoTableLog(root, folder);
-    boolean hasSucceeded = isDone || Files.exists(folder.resolve("_SUCCESS"));
+    File own = folder.resolve("_SUCCESS").toFile();
+    File success = own.exists() ? own : outerSuccess;
+    int first = files.size();
+    Path staging = null;
     for (Path entry : entries(folder)) {
       String name = String.valueOf(entry.getFileName());
       boolean isPartition = Partition.isOne(entry) && Files.isDirectory(entry);
-      if (STAGING.matcher(name).matches() && !hasSucceeded) {
-        throw refusal(
-            entry,
-            "shows that its job has not finished, and there is no _SUCCESS; wait for the job, or run it again");
+      if (STAGING.matcher(name).matches()) {
+        staging = entry;
       } else if (name.startsWith(".") || name.startsWith("_") && !isPartition) {
         if (!BOOKKEEPING.matcher(name).matches()) {
           notes.accept(entry + " is left out, since its name begins with _");
         }
       } else if (isPartition) {
-        add(entry, hasSucceeded);
+        add(entry, success);
       } else if (isUnfinished(name)) {
         throw refusal(
             entry, "is named as an unfinished file or a spare copy; rename it, or remove it");
@@ -79,9 +84,18 @@ public final class Folder {
         throw refusal(
             entry,
             "is neither a file nor a folder named as in region=north; move it away, or name what is to be loaded");
-      } else if (!hasSucceeded || entry.toFile().length() > 0) {
+      } else if (success == null || entry.toFile().length() > 0) {
         files.add(entry);
       }
+    }
+    // A job that appends leaves the _SUCCESS of the one before it.
+    if (staging != null
+        && (success == null
+            || files.subList(first, files.size()).stream()
+                .anyMatch(it -> it.toFile().lastModified() > success.lastModified()))) {
+      throw refusal(
+          staging,
+          "shows that its job has not finished, and no _SUCCESS came after the last file; wait for the job, or run it again");
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.pgvalues.Utf8;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -17,7 +18,10 @@ import java.util.List;
 public record Partition(List<String> folders) {
   static final Partition NONE = new Partition(List.of());
 
-  /** Those in the path as it was given, and those right above where that path begins. */
+  /**
+   * Those in the path as it was given, those right above where that path begins, and those right
+   * above where its links lead.
+   */
   static Partition of(Path file) {
     List<String> folders = new ArrayList<>();
     int given = file.normalize().getNameCount() - 1;
@@ -29,7 +33,24 @@ public record Partition(List<String> folders) {
         break;
       }
     }
+    int named = folders.size();
+    for (Path above = target(file).getParent();
+        above != null && isOne(above);
+        above = above.getParent()) {
+      if (!folders.contains(String.valueOf(above.getFileName()))) {
+        folders.add(named, String.valueOf(above.getFileName()));
+      }
+    }
     return new Partition(folders);
+  }
+
+  /** An absolute path without links, if there is one. A shell's pipe has none. */
+  static Path target(Path path) {
+    try {
+      return path.toRealPath();
+    } catch (IOException none) {
+      return path.toAbsolutePath().normalize();
+    }
   }
 
   static boolean isOne(Path folder) {

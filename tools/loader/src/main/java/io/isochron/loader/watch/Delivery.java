@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A file, or a folder of files, that is to become one delta. */
@@ -36,6 +37,15 @@ record Delivery(Path path) {
 
   private boolean isMarker() {
     return name().endsWith(MARKER) && path.toFile().isFile() && path.toFile().length() == 0;
+  }
+
+  /** What it speaks of, if it is a marker. */
+  Optional<Delivery> marked() {
+    return isMarker() && !name().startsWith(".") && !hasBadName()
+        ? Optional.of(
+            new Delivery(
+                path.resolveSibling(name().substring(0, name().length() - MARKER.length()))))
+        : Optional.empty();
   }
 
   boolean hasBadName() {

@@ -96,6 +96,18 @@ final class Inbox {
     return inHand;
   }
 
+  /** A delivery that proves itself in another way may be taken before its marker comes. */
+  void deleteLateMarkers() throws IOException {
+    for (Delivery entry : entries(folder)) {
+      Delivery marked = entry.marked().orElse(null);
+      if (marked != null
+          && Files.notExists(marked.path())
+          && Files.exists(loaded.resolve(marked.name()))) {
+        Files.deleteIfExists(entry.path());
+      }
+    }
+  }
+
   void finish(Delivery delivery) throws IOException {
     if (Files.deleteIfExists(errorOf(delivery.name()))) {
       LocalDisk.syncFolder(failed);

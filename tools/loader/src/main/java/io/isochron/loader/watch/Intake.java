@@ -70,6 +70,7 @@ final class Intake {
     }
     Delivery next = inbox.first().orElse(null);
     if (next == null) {
+      inbox.deleteLateMarkers();
       return new Idle();
     }
     Optional<Path> obstacle = inbox.obstacleTo(next);

@@ -9,6 +9,7 @@ import io.isochron.core.schema.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -64,7 +65,6 @@ class FolderTest {
 
   @Test
   void aFolderAsSparkWritesItLoadsWhole() throws Exception {
-    write("_SUCCESS", "");
     write("._SUCCESS.crc", "crc");
     write("_temporary/0/part-9.csv", "id\n9\n");
     write("_old.csv", "id\n9\n");
@@ -73,9 +73,35 @@ class FolderTest {
     Path part = write("Region=__HIVE_DEFAULT_PARTITION__/month=12/part-0.parquet", "");
     Files.write(part, WholeParquetTest.file(2, 3));
     Files.write(part.resolveSibling("part-1.parquet"), WholeParquetTest.file());
+    write("_SUCCESS", "");
     assertThat(load(root)).isEqualTo("2\t\\N\t12\n3\t\\N\t12\n1\ta/b =+\u00e9 5%\t1\n");
     assertThat(notes).singleElement().asString().contains("_old.csv");
     assertThat(load(part.getParent())).isEqualTo("2\t\\N\t12\n3\t\\N\t12\n");
+  }
+
+  @Test
+  void anEarlierJobsSuccessSaysNothingOfOneThatIsAddingFiles() throws Exception {
+    Files.setLastModifiedTime(write("month=1/a.csv", "id\n1\n"), FileTime.fromMillis(0));
+    Files.setLastModifiedTime(write("_SUCCESS", ""), FileTime.fromMillis(0));
+    Path pending = write("_temporary/c.csv", "id\n3\n");
+    assertThat(load(root)).isEqualTo("1\t1\n");
+    write("month=1/b.csv", "id\n2\n");
+    assertThatThrownBy(() -> load(root)).hasMessageContaining("has not finished");
+    Files.delete(pending);
+    Files.delete(pending.getParent());
+    assertThat(load(root)).isEqualTo("1\t1\n2\t1\n");
+  }
+
+  @Test
+  void aLinkHidesNeitherTheFoldersOfItsTargetNorATablesLog() throws Exception {
+    Path file = write("job/region=north/month=1/a.csv", "id\n1\n");
+    Path latest = Files.createSymbolicLink(root.resolve("latest"), file.getParent());
+    assertThat(load(latest)).isEqualTo("1\tnorth\t1\n");
+    Path picked = Files.createDirectories(root.resolve("picked/month=1"));
+    Files.createSymbolicLink(picked.resolve("b.csv"), file);
+    assertThat(load(picked)).isEqualTo("1\tnorth\t1\n");
+    write("job/_delta_log/0.json", "");
+    assertThatThrownBy(() -> load(latest)).hasMessageContaining("not its rows");
   }
 
   @Test

@@ -317,6 +317,21 @@ class IntakeTest {
   }
 
   @Test
+  void aMarkerThatComesAfterItsDeliveryWasTakenIsDeleted() throws IOException {
+    deliver("1", "a");
+    drain();
+    mark("1");
+    mark("2");
+    drain();
+    assertThat(folder.resolve("1.done")).doesNotExist();
+    assertThat(folder.resolve("2.done")).exists();
+
+    Files.writeString(folder.resolve("1"), "a");
+    mark("1");
+    assertThat(step()).isEqualTo(new Intake.Saved("1", 0));
+  }
+
+  @Test
   void aParquetFileNeedsOnlyItsEnd() throws IOException {
     Path file = Files.createFile(folder.resolve("1"));
     for (String more : List.of("PAR1", "pages, footer", "PAR")) {
