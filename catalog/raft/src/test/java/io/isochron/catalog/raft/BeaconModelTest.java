@@ -6,21 +6,28 @@ import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Visits every order of one read's looks at the beacons, among elections, commits, restarts and
  * changes of voters. A probe once confirmed member 0 as the leader of 0, 1 and 2, with 1's support.
  * Member 2 had led before. Raft is taken at its word: an entry commits at once on a majority that
- * knows no later term.
+ * knows no later term. The read has both their beacons, or one's beacon and the other's reply.
  */
 class BeaconModelTest {
   private static final int MEMBERS = 4;
   private static final int LAST_TERM = 2;
   private static final int LAST_DELTA = 1;
   private static final int MOST_CHANGES = 2;
+
+  /** Whose beacon is on the reader's machine. */
+  enum Near {
+    BOTH,
+    LEADER,
+    FOLLOWER
+  }
 
   enum Bug {
     NONE,
@@ -37,6 +44,7 @@ class BeaconModelTest {
   }
 
   private static final class World implements ModelChecker.State<World> {
+    final Near near;
     final Bug bug;
     int[] term = {1, 1, 1, 0};
     int[] ledTerm = {1, 0, 0, 0};
@@ -62,14 +70,16 @@ class BeaconModelTest {
     int looks;
     int owed;
     int seen;
+    int repliedIn = 1;
     int proven = -1;
 
-    World(Bug bug) {
+    World(Near near, Bug bug) {
+      this.near = near;
       this.bug = bug;
     }
 
     World with(Consumer<World> change) {
-      World next = new World(bug);
+      World next = new World(near, bug);
       next.term = term.clone();
       next.ledTerm = ledTerm.clone();
       next.published = published.clone();
@@ -86,6 +96,7 @@ class BeaconModelTest {
       next.looks = looks;
       next.owed = owed;
       next.seen = seen;
+      next.repliedIn = repliedIn;
       next.proven = proven;
       change.accept(next);
       return next;
@@ -94,7 +105,7 @@ class BeaconModelTest {
     @Override
     public void forEachStep(BiConsumer<String, World> next) {
       // Beacons only rise, so a look that would fail now always will, and the read probes instead.
-      if (proven >= 0 || !IntStream.rangeClosed(looks, 3).allMatch(this::passes)) {
+      if (proven >= 0 || !IntStream.rangeClosed(looks, 3).allMatch(this::mayPass)) {
         return;
       }
       for (int member = 0; member < MEMBERS; member++) {
@@ -112,12 +123,14 @@ class BeaconModelTest {
       if (bug == Bug.DELTA_IS_SHOWN_BEFORE_PROBES_HAVE_IT) {
         next.accept("0 shows", with(it -> it.shownDelta = committed));
       }
-      next.accept("the read takes step " + looks, with(World::look));
+      if (passes(looks)) {
+        next.accept("the read takes step " + looks, with(World::look));
+      }
     }
 
     private void stepsOf(int member, BiConsumer<String, World> next) {
       if (published[member] < committed) {
-        next.accept(member + " applies", with(it -> it.published[member]++));
+        next.accept(member + " applies", with(it -> it.apply(member)));
         if (leads(member)) {
           next.accept(member + " previews", with(it -> it.prepared = published[member] + 1));
         }
@@ -213,6 +226,14 @@ class BeaconModelTest {
       }
     }
 
+    /** An entry comes with its leader's term. */
+    private void apply(int member) {
+      if (term[member] < committedIn) {
+        hear(1 << member, committedIn);
+      }
+      published[member]++;
+    }
+
     private void change(int leader, int changed) {
       voters = changed;
       changes++;
@@ -225,12 +246,34 @@ class BeaconModelTest {
       told = Math.max(told, delta);
     }
 
+    /** The leader's reply names its voters of that moment, so it may pass later. */
+    private boolean mayPass(int look) {
+      return near == Near.FOLLOWER && look == 3 ? leads(0) : passes(look);
+    }
+
     private boolean passes(int look) {
-      return switch (look) {
-        case 1 -> confirms(0);
-        case 2 -> confirms(1) || bug == Bug.ONLY_THE_LEADER_IS_READ;
-        case 3 -> shownChanges == 0;
-        default -> true;
+      boolean ignoresFollower = bug == Bug.ONLY_THE_LEADER_IS_READ;
+      return switch (near) {
+        case BOTH ->
+            switch (look) {
+              case 1 -> confirms(0);
+              case 2 -> confirms(1) || ignoresFollower;
+              case 3 -> shownChanges == 0;
+              default -> true;
+            };
+        case LEADER ->
+            switch (look) {
+              case 1 -> confirms(0);
+              case 2 -> shownChanges == 0;
+              case 3 -> term[1] <= 1 || ignoresFollower;
+              default -> true;
+            };
+        case FOLLOWER ->
+            switch (look) {
+              case 1 -> confirms(1) || ignoresFollower;
+              case 3 -> leads(0) && 2 * Integer.bitCount(voters & 0b11) > Integer.bitCount(voters);
+              default -> true;
+            };
       };
     }
 
@@ -240,7 +283,13 @@ class BeaconModelTest {
 
     private void look() {
       owed = looks == 0 ? told : owed;
-      seen = looks == (bug == Bug.INDEX_IS_READ_AFTER_THE_TERMS ? 4 : 0) ? shownDelta : seen;
+      if (near != Near.FOLLOWER) {
+        seen = looks == (bug == Bug.INDEX_IS_READ_AFTER_THE_TERMS ? 4 : 0) ? shownDelta : seen;
+      } else if (looks == 3) {
+        seen = published[0];
+        shownDelta = isRead(0) ? published[0] : shownDelta;
+        repliedIn = term[0];
+      }
       proven = looks == 4 ? seen : proven;
       looks++;
     }
@@ -260,6 +309,7 @@ class BeaconModelTest {
         looks,
         owed,
         seen,
+        repliedIn,
         proven
       };
       for (int[] part : new int[][] {term, ledTerm, published, shownTerm, ended, scalars}) {
@@ -275,7 +325,7 @@ class BeaconModelTest {
       if (leads(0) && term[1] == 1 && changes == 0 && published[0] < told) {
         return "a probe would miss a delta that a client was told of";
       }
-      if (committedIn > 1 && proven > 0) {
+      if (committedIn > repliedIn && proven > 0) {
         return "a read tells of a later leader's delta, which that one may not have published";
       }
       return proven >= 0 && proven < owed
@@ -290,9 +340,10 @@ class BeaconModelTest {
     }
   }
 
-  @Test
-  void noReadMissesADeltaThatAClientWasToldOf() {
-    ModelChecker.Result result = ModelChecker.check(new World(Bug.NONE));
+  @ParameterizedTest
+  @EnumSource
+  void noReadMissesADeltaThatAClientWasToldOf(Near near) {
+    ModelChecker.Result result = ModelChecker.check(new World(near, Bug.NONE));
     assertThat(result.counterexample()).isEmpty();
     assertThat(result.states()).isGreaterThan(100_000);
   }
@@ -300,6 +351,22 @@ class BeaconModelTest {
   @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void aPlantedBugIsFound(Bug bug) {
-    assertThat(ModelChecker.check(new World(bug)).counterexample()).isNotEmpty();
+    assertThat(ModelChecker.check(new World(Near.BOTH, bug)).counterexample()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LEADER, TERM_IS_SHOWN_AFTER_THE_VOTE",
+    "LEADER, DELTA_IS_SHOWN_AFTER_IT_IS_TOLD",
+    "LEADER, ENDED_RUN_COUNTS",
+    "LEADER, VOTERS_ARE_NOT_SHOWN",
+    "LEADER, ONLY_THE_LEADER_IS_READ",
+    "LEADER, INDEX_IS_READ_AFTER_THE_TERMS",
+    "FOLLOWER, TERM_IS_SHOWN_AFTER_THE_VOTE",
+    "FOLLOWER, ENDED_RUN_COUNTS",
+    "FOLLOWER, ONLY_THE_LEADER_IS_READ"
+  })
+  void aPlantedBugIsFoundWithOneBeaconAndAReply(Near near, Bug bug) {
+    assertThat(ModelChecker.check(new World(near, bug)).counterexample()).isNotEmpty();
   }
 }

@@ -32,11 +32,14 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
@@ -61,6 +64,7 @@ final class Members implements AutoCloseable {
     final List<Throwable> halts = new CopyOnWriteArrayList<>();
     final Scheduler scheduler = new SystemScheduler(2, halts::add);
     final NettyNetwork port;
+    final Queue<String> probes = new ConcurrentLinkedQueue<>();
     volatile boolean dead;
     volatile ProbeReply frozen;
     volatile AutoCloseable program = () -> {};
@@ -73,6 +77,9 @@ final class Members implements AutoCloseable {
     @Override
     public <Q, R> CompletableFuture<R> call(
         String address, Method<Q, R> method, Q request, Duration timeout) {
+      if (method.equals(CatalogMethods.PROBE)) {
+        probes.add(address);
+      }
       if (dead || isLost(name, address, method, request)) {
         CompletableFuture<R> lost = new CompletableFuture<>();
         scheduler.after(timeout, () -> lost.completeExceptionally(unreachable()));
@@ -94,9 +101,24 @@ final class Members implements AutoCloseable {
     @SuppressWarnings("unchecked") // The probe's reply is a ProbeReply.
     private <Q, R> CompletableFuture<R> answer(
         Method<Q, R> method, Function<Q, CompletableFuture<R>> handler, Q request) {
-      return frozen != null && method.equals(CatalogMethods.PROBE)
+      if (!method.equals(CatalogMethods.PROBE)) {
+        return handler.apply(request);
+      }
+      return frozen != null
           ? CompletableFuture.completedFuture((R) frozen)
-          : handler.apply(request);
+          : handler.apply(request).thenApply(reply -> (R) seenFromAfar((ProbeReply) reply));
+    }
+
+    private ProbeReply seenFromAfar(ProbeReply it) {
+      return new ProbeReply(
+          name,
+          it.term(),
+          it.quiet(),
+          it.lead(),
+          it.stateIndex(),
+          it.readIndex(),
+          elsewhere.contains(name) ? null : it.beacon(),
+          it.changes());
     }
   }
 
@@ -110,6 +132,7 @@ final class Members implements AutoCloseable {
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
   private final List<Throwable> unexpected = new CopyOnWriteArrayList<>();
   private final byte[] secret = UUID.randomUUID().toString().getBytes(UTF_8);
+  private final Set<String> elsewhere = ConcurrentHashMap.newKeySet();
   private final Run operator;
   private boolean startsWithOneAbsent;
   private final Map<String, String> zones = new ConcurrentHashMap<>();
@@ -356,6 +379,16 @@ final class Members implements AutoCloseable {
         cuts.add(List.of(other, address(name)));
       }
     }
+  }
+
+  /** Makes it seem that these members run on other machines, from now on. */
+  void hideBeaconsOf(List<String> names) {
+    elsewhere.addAll(names);
+  }
+
+  /** The addresses that a node has probed since it was last asked. */
+  List<String> probedBy(String name) {
+    return Stream.generate(runs.get(name).probes::poll).takeWhile(Objects::nonNull).toList();
   }
 
   /** Lets some requests cross every cut. */

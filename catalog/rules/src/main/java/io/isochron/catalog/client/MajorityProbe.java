@@ -1,6 +1,7 @@
 package io.isochron.catalog.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks members how they stand, and takes the first answers that prove a state fresh ({@link
  * Tally}). It costs one round trip and no disk. While all goes well it asks only the leader and as
- * many as make a majority; whom it asks decides how long a proof takes, never what it proves.
- * Thread-safe.
+ * many as make a majority, less those whose beacons are on this machine. Whom it asks decides how
+ * long a proof takes, never what it proves. Thread-safe.
  */
 final class MajorityProbe implements Freshness {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -48,6 +50,19 @@ final class MajorityProbe implements Freshness {
 
   /** ...and how soon after a new entry, which a quiet majority needs it to know of. */
   private static final long EARLY_RENEWAL_NANOS = 500_000;
+
+  /** How often all members are asked, to find one on this machine that has started again. */
+  private static final long SURVEY_NANOS = 1_000_000_000;
+
+  /** Who last confirmed the leader of a term and its voters: by message, and by their beacons. */
+  private record Plan(
+      long term, long votersIndex, List<Member> asked, List<Beacons.Witness> witnesses) {
+    static final Plan NONE = new Plan(0, 0, List.of(), List.of());
+
+    boolean isFor(ProbeReply leader, ProbeReply.Lead lead) {
+      return term == leader.term() && votersIndex == lead.voters().index();
+    }
+  }
 
   /** The beacons that a probe found, and when it began. */
   private record Nearby(Beacons.Quorum quorum, long since) {}
@@ -86,9 +101,8 @@ final class MajorityProbe implements Freshness {
   private volatile @Nullable Roll roll;
   private volatile @Nullable Nearby nearby;
   private volatile long renewedAt;
-
-  /** A leader and those who last confirmed it; empty until there are any. */
-  private volatile List<Member> quorum = List.of();
+  private volatile long surveyedAt;
+  private volatile Plan plan = Plan.NONE;
 
   MajorityProbe(
       Network network,
@@ -104,17 +118,26 @@ final class MajorityProbe implements Freshness {
     this.follower = follower;
     this.leader = leader;
     renewedAt = clock.nanoTime();
+    surveyedAt = renewedAt;
   }
 
   @Override
   public CompletableFuture<Proof> check() {
-    Round round = new Round(newest.get());
-    List<Member> few = quorum;
-    boolean arePrompt = !few.isEmpty();
-    for (Member member : few) {
+    Plan few = plan;
+    Round round = new Round(newest.get(), few);
+    boolean arePrompt = !few.asked.isEmpty();
+    for (Member member : few.asked) {
       arePrompt &= isPrompt(member, round.began);
     }
-    round.ask(arePrompt ? few : members());
+    if (round.began - surveyedAt > SURVEY_NANOS && beacons.exist()) {
+      surveyedAt = round.began;
+      arePrompt = false;
+    }
+    if (arePrompt && round.hearWitnesses()) {
+      round.ask(few.asked);
+    } else {
+      round.askAll();
+    }
     return round.fresh;
   }
 
@@ -186,20 +209,57 @@ final class MajorityProbe implements Freshness {
     final CompletableFuture<Proof> fresh = new CompletableFuture<>();
     final long began = clock.nanoTime();
     private final @Nullable Anchor anchor;
+    private final Plan planned;
     private final CatalogMethods.Probe probe;
 
     // Guarded by this.
     private final Tally tally = new Tally();
     private final List<Member> asked = new ArrayList<>();
     private final List<Member> answered = new ArrayList<>();
+
+    /** How many of the tally's first answers are from beacons. */
+    private int witnessed;
+
     private int failures;
+    private boolean asksAll;
     private boolean hasConfirmed;
 
-    Round(@Nullable Anchor anchor) {
+    Round(@Nullable Anchor anchor, Plan planned) {
       this.anchor = anchor;
+      this.planned = planned;
       probe =
           new CatalogMethods.Probe(
               clusterId, anchor == null ? 0 : anchor.committed(), follower.state().index());
+    }
+
+    /** False if one of them no longer confirms the leader. */
+    synchronized boolean hearWitnesses() {
+      for (Beacons.Witness witness : planned.witnesses) {
+        ProbeReply answer = witness.answer(probe.stateIndex());
+        if (answer == null) {
+          return false;
+        }
+        add(answer);
+        witnessed++;
+      }
+      return true;
+    }
+
+    /** The next plan is then made of messages alone. */
+    void askAll() {
+      synchronized (this) {
+        asksAll = true;
+        tally.forgetFirst(witnessed);
+        witnessed = 0;
+      }
+      ask(members());
+    }
+
+    private void add(ProbeReply answer) {
+      if (answer.lead() != null) {
+        learn(answer.lead(), proofBy(answer));
+      }
+      tally.add(answer);
     }
 
     /** Asks those of these members that it has not asked yet. */
@@ -242,27 +302,22 @@ final class MajorityProbe implements Freshness {
       }
       // Also after a quiet majority, to find the leader again.
       if (needsMore) {
-        ask(members());
+        askAll();
       }
     }
 
     private void count(Member member, ProbeReply answer) {
-      if (answer.lead() != null) {
-        learn(answer.lead(), proofBy(answer));
-      }
+      beacons.note(answer);
       ProbeReply confirmed;
       boolean quiet;
       synchronized (this) {
-        tally.add(answer);
+        add(answer);
         answered.add(member);
         confirmed = hasConfirmed ? null : tally.confirmedLeader();
-        quiet = anchor != null && tally.isQuiet(anchor.voters());
+        quiet = confirmed == null && anchor != null && tally.isQuiet(anchor.voters());
         if (confirmed != null) {
           hasConfirmed = true;
-          quorum = fewestOf(confirmed);
-          Beacons.Quorum near =
-              beacons.quorumOf(confirmed, requireNonNull(confirmed.lead()), tally.answers());
-          nearby = near == null ? null : new Nearby(near, began);
+          planAfter(confirmed, requireNonNull(confirmed.lead()));
         }
       }
       if (confirmed != null) {
@@ -274,9 +329,30 @@ final class MajorityProbe implements Freshness {
       }
     }
 
-    /** The leader, and the first to answer of the others, as far as it needs them. */
-    private List<Member> fewestOf(ProbeReply confirmed) {
-      return tally.supporters(confirmed).stream().mapToObj(answered::get).toList();
+    private void planAfter(ProbeReply confirmed, ProbeReply.Lead lead) {
+      boolean isKnown = planned.isFor(confirmed, lead);
+      if (witnessed > 0) {
+        if (!isKnown) {
+          plan = Plan.NONE;
+        }
+      } else if (asksAll || !isKnown || nearby != null) {
+        Beacons.Quorum near = beacons.quorumOf(confirmed, lead, tally.answers());
+        nearby = near == null ? null : new Nearby(near, began);
+        List<Beacons.Witness> witnesses = beacons.witnessesOf(confirmed, lead.voters());
+        // Where enough are here, only messages can tell this node that it is not cut off.
+        if (near != null || fewestOf(confirmed, witnesses).isEmpty()) {
+          witnesses = List.of();
+        }
+        plan =
+            new Plan(
+                confirmed.term(), lead.voters().index(), fewestOf(confirmed, witnesses), witnesses);
+      }
+    }
+
+    /** The leader, and the first to answer of the others, as far as the witnesses need them. */
+    private List<Member> fewestOf(ProbeReply confirmed, List<Beacons.Witness> witnesses) {
+      Set<String> here = witnesses.stream().map(Beacons.Witness::member).collect(toSet());
+      return tally.supporters(confirmed, here).stream().mapToObj(answered::get).toList();
     }
   }
 }

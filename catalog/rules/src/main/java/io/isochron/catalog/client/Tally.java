@@ -1,9 +1,13 @@
 package io.isochron.catalog.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.wire.ProbeReply;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +20,10 @@ final class Tally {
 
   void add(ProbeReply answer) {
     answers.add(answer);
+  }
+
+  void forgetFirst(int count) {
+    answers.subList(0, count).clear();
   }
 
   List<ProbeReply> answers() {
@@ -34,17 +42,19 @@ final class Tally {
   }
 
   /**
-   * The positions among the answers of a confirmed leader, and of the first few that confirm it.
+   * The positions among the answers of the first few that a confirmed leader needs, itself
+   * included, beside the members whose word can be had without asking.
    */
-  BitSet supporters(ProbeReply leader) {
+  BitSet supporters(ProbeReply leader, Set<String> unasked) {
+    ProbeReply.Electorate voters = requireNonNull(leader.lead()).voters();
     BitSet chosen = new BitSet();
-    chosen.set(answers.indexOf(leader));
-    Tally few = new Tally();
-    few.add(leader);
-    for (int i = 0; few.confirmedLeader() == null; i++) {
-      if (!chosen.get(i) && answers.get(i).term() <= leader.term()) {
+    Set<String> agreeing = new HashSet<>(unasked);
+    if (agreeing.add(leader.member())) {
+      chosen.set(answers.indexOf(leader));
+    }
+    for (int i = 0; !voters.carries(agreeing::contains); i++) {
+      if (answers.get(i).term() <= leader.term() && agreeing.add(answers.get(i).member())) {
         chosen.set(i);
-        few.add(answers.get(i));
       }
     }
     return chosen;

@@ -51,7 +51,7 @@ final class Publisher {
   /** A node may act on this at once, so the beacon must not be behind it even for a moment. */
   Published published() {
     Published now = latest;
-    beacon.showApplied(now.entry, now.readIndex);
+    beacon.showApplied(now.entry, now.stateIndex, now.readIndex);
     return now;
   }
 
@@ -91,7 +91,7 @@ final class Publisher {
 
   private void publish(Published next) {
     latest = next;
-    beacon.showApplied(next.entry, next.readIndex);
+    beacon.showApplied(next.entry, next.stateIndex, next.readIndex);
   }
 
   /** Every definition is recorded as an event. */

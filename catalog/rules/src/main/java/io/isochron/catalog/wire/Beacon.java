@@ -29,6 +29,10 @@ public final class Beacon implements AutoCloseable {
 
   private static final int LAST_DELTA = 5;
   private static final int ALL_CHANGED = 6;
+
+  /** Zero at a member of format 4. */
+  private static final int STATE_INDEX = 7;
+
   private static final int FIRST_TABLE_CHANGED = 8;
 
   /** Tables that share a word only wait for each other's commits. */
@@ -51,6 +55,22 @@ public final class Beacon implements AutoCloseable {
 
     public long readIndex() {
       return words.get(READ_INDEX);
+    }
+
+    public long stateIndex() {
+      return words.get(STATE_INDEX);
+    }
+
+    /** What has changed between an earlier state and a {@link #readIndex} just read. */
+    public RecentChanges changesAfter(long stateIndex, long readIndex) {
+      long delta = words.get(LAST_DELTA);
+      long tables = words.get(ALL_CHANGED) > stateIndex ? -1 : 0;
+      for (int table = 0; stateIndex < readIndex && table < TABLE_WORDS; table++) {
+        tables |= words.get(wordOf(table)) > stateIndex ? 1L << table % Long.SIZE : 0;
+      }
+      return words.get(CHANGE_INDEX) == readIndex
+          ? new RecentChanges(delta, tables)
+          : RecentChanges.ANY;
     }
 
     /**
@@ -109,10 +129,14 @@ public final class Beacon implements AutoCloseable {
     return FIRST_TABLE_CHANGED + Math.floorMod(table, TABLE_WORDS);
   }
 
-  /** Before the member tells anyone of an entry that it has applied. */
-  public void showApplied(long entry, long readIndex) {
-    raise(ENTRY, entry);
+  /**
+   * Before the member tells anyone of an entry that it has applied. Readers take the words in the
+   * other order, so none is behind the one before it.
+   */
+  public void showApplied(long entry, long stateIndex, long readIndex) {
     raise(READ_INDEX, readIndex);
+    raise(STATE_INDEX, stateIndex);
+    raise(ENTRY, entry);
   }
 
   private void raise(int word, long value) {

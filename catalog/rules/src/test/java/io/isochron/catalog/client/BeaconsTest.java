@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.ProbeReply;
+import io.isochron.catalog.wire.RecentChanges;
 import io.isochron.core.run.SharedWords;
 import java.util.AbstractList;
 import java.util.List;
@@ -18,7 +19,7 @@ class BeaconsTest {
   void aLeaderThatIsDeposedDuringAReadShowsNothingThatItAppliedAsAFollower() {
     try (Beacon beacon = Beacon.create()) {
       beacon.showTerm(1);
-      beacon.showApplied(5, 5);
+      beacon.showApplied(5, 5, 5);
       Beacon.View view = new Beacon.View(SharedWords.open(beacon.name()).orElseThrow());
       List<Beacon.View> deposedOnceRead =
           new AbstractList<>() {
@@ -34,7 +35,7 @@ class BeaconsTest {
             public int size() {
               if (isRead) {
                 beacon.showTerm(2);
-                beacon.showApplied(9, 9);
+                beacon.showApplied(9, 9, 9);
               }
               return 1;
             }
@@ -43,6 +44,33 @@ class BeaconsTest {
 
       assertThat(new Beacons.Quorum(1, lead, view, deposedOnceRead).readIndex())
           .isIn(5L, Freshness.UNKNOWN);
+    }
+  }
+
+  @Test
+  void aLeadersBeaconAnswersAsItWouldUntilItsTermOrVotersChange() {
+    try (Beacon beacon = Beacon.create()) {
+      beacon.showTerm(1);
+      beacon.beginChange(6, 3);
+      beacon.showChanged(66, 6);
+      beacon.showApplied(8, 7, 6);
+      Beacon.View view = new Beacon.View(SharedWords.open(beacon.name()).orElseThrow());
+      var voters = new ProbeReply.Electorate(1, Set.of("a", "b", "c"), Set.of());
+      var witness = new Beacons.Witness("a", view, 1, voters);
+
+      var lead = new ProbeReply.Lead(8, voters);
+      assertThat(witness.answer(5))
+          .isEqualTo(new ProbeReply("a", 1, false, lead, 7, 6, null, new RecentChanges(3, 0b100)));
+      assertThat(witness.answer(6).changes()).isEqualTo(new RecentChanges(3, 0));
+      beacon.beginChange(9, 4);
+      assertThat(witness.answer(5).changes()).as("during a change").isEqualTo(RecentChanges.ANY);
+
+      beacon.showVoters(10);
+      assertThat(witness.answer(5)).isNull();
+      var follower = new Beacons.Witness("a", view, 1, null);
+      assertThat(follower.answer(5)).isNotNull();
+      beacon.showTerm(2);
+      assertThat(follower.answer(5)).isNull();
     }
   }
 }
