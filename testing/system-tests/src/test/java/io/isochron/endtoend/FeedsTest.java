@@ -449,7 +449,7 @@ class FeedsTest extends OnCluster {
       int cut = random.nextInt(records.size());
       for (var part : List.of(records.subList(0, cut), records.subList(cut, records.size()))) {
         produce(part);
-        ingestEvents(name, "--max-records " + mostRecords).succeeded();
+        ingestPastDoubts(name, source, mostRecords);
       }
       assertThat(first.rows("TABLE " + name))
           .as("-Dseed=" + seed)
@@ -458,8 +458,72 @@ class FeedsTest extends OnCluster {
     String versions = "SELECT count(*) FROM %s FOR SYSTEM_TIME ALL".formatted(name);
     long before = first.number(versions);
     produce(source.repeatAll());
-    ingestEvents(name, "--max-records " + (mostRecords + 9)).succeeded();
+    ingestPastDoubts(name, source, mostRecords + 9);
     assertThat(first.number(versions)).as("-Dseed=" + seed).isEqualTo(before);
+  }
+
+  /** It may stop only where nothing tells a repeat from the next row of a COPY. */
+  private void ingestPastDoubts(String name, ModelSource source, int mostRecords) throws Exception {
+    String options = "--max-records " + mostRecords;
+    Run run = ingestEvents(name, options);
+    for (String place : source.doubtful()) {
+      if (run.output().strip().endsWith("--skip " + place)) {
+        options += " --skip " + place;
+        run = ingestEvents(name, options);
+      }
+    }
+    run.succeeded();
+  }
+
+  @Test
+  void aRepeatOfWhatKafkaHasDeletedDoesNotDoubleATableWithNoKey() throws Exception {
+    first.run("CREATE TABLE trimmed (id INT, body INT)");
+    String stamped = EVENT.replace("}}", ",\"ts_ms\":%d}}");
+    long now = System.currentTimeMillis();
+    String event = stamped.formatted("c", "after", 1, 0, 10, now);
+    produce("trimmed", 0, List.of(event));
+    ingestEvents("trimmed").succeeded();
+    try (Admin admin = admin()) {
+      admin
+          .deleteRecords(Map.of(new TopicPartition("trimmed", 0), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
+    }
+    produce(
+        "trimmed", 0, List.of(event, stamped.formatted("c", "after", 2, 0, 20, now + 3_600_000)));
+    assertThat(ingestEvents("trimmed").failed()).contains("offset 1", "no primary key");
+    ingestEvents("trimmed", "--skip 0:1").succeeded();
+    assertThat(first.rows("SELECT id FROM trimmed")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void aNullThatMayStandForALargeArrayDoesNotReplaceIt() throws Exception {
+    first.run(
+        "CREATE TABLE series (id INT PRIMARY KEY, body FLOAT8[], n INT)",
+        "INSERT INTO series VALUES (1, NULL, 0), (2, '{2}', 0), (3, '{3}', 0), (4, '{4}', 7)");
+    BiFunction<Integer, Integer, String> create =
+        (id, lsn) -> EVENT.formatted("c", "after", id, "null", lsn);
+    produce(
+        "series",
+        0,
+        List.of(
+            EVENT.formatted("u", "after", 1, "null,\"n\":1", 1),
+            EVENT.formatted("u", "after", 2, "null", 2)));
+    assertThat(ingestEvents("series").failed()).contains("offset 1", "REPLICA IDENTITY FULL");
+    for (List<?> move :
+        List.of(List.of(1, "null"), List.of(4, "[4],\"n\":7"), List.of(3, "null"))) {
+      int id = (Integer) move.getFirst();
+      produce(
+          "series",
+          0,
+          List.of(EVENT.formatted("d", "before", id, move.getLast(), id)),
+          "__debezium.newkey");
+      produce("series", 0, List.of(create.apply(10 + id, id)), "__debezium.oldkey");
+    }
+    assertThat(ingestEvents("series", "--skip 0:1").failed())
+        .contains("offset 7", "REPLICA IDENTITY FULL");
+    assertThat(first.rows("SELECT id FROM series WHERE body IS NULL"))
+        .containsExactlyInAnyOrder("11", "14");
   }
 
   @Test
@@ -580,7 +644,8 @@ class FeedsTest extends OnCluster {
     produce(
         List.of(
             update.apply(2, "\"other\""), update.apply(2, UNLOGGED), update.apply(1, UNLOGGED)));
-    String ingest = "ingest stale --from kafka:/stale --format debezium --once";
+    assertThat(ingestEvents("stale").failed()).contains("--immediate-keys");
+    String ingest = "ingest stale --from kafka:/stale --format debezium --once --immediate-keys";
     for (int runs = 0; runs < 2; runs++) {
       assertThat(run(ingest).failed()).contains("offset 8", "compacted", "REPLICA IDENTITY FULL");
     }

@@ -30,6 +30,8 @@ final class ModelSource {
   private final List<Row> rows = new ArrayList<>();
   private final List<Event> log = new ArrayList<>();
   private final long began = System.currentTimeMillis();
+  private final int[] offsets = new int[3];
+  private final List<String> doubtful = new ArrayList<>();
   private int transaction;
   private int lsn;
   private int run;
@@ -45,6 +47,13 @@ final class ModelSource {
     return rows.stream().map(it -> it.id + "," + it.body).toList();
   }
 
+  /**
+   * The partition and offset of each keyless run's first event, if the run before ended with it.
+   */
+  List<String> doubtful() {
+    return doubtful;
+  }
+
   List<ProducerRecord<String, String>> work(int transactions) {
     List<ProducerRecord<String, String>> records = new ArrayList<>();
     for (int done = 0; done < transactions; done++) {
@@ -53,7 +62,12 @@ final class ModelSource {
       records.addAll(sendFrom(from));
       if (random.nextInt(6) == 0) {
         run++;
-        records.addAll(sendFrom(Math.max(0, log.size() - 1 - random.nextInt(12))));
+        var repeats = sendFrom(Math.max(0, log.size() - 1 - random.nextInt(12)));
+        if (key == Key.KEYLESS && repeats.size() == 1) {
+          int partition = repeats.getFirst().partition();
+          doubtful.add(partition + ":" + (offsets[partition] - 1));
+        }
+        records.addAll(repeats);
       }
     }
     return records;
@@ -140,6 +154,7 @@ final class ModelSource {
             began + sent,
             key == Key.KEYLESS ? null : "{\"id\":" + event.id + "}",
             "{%s,'ts_ns':%d}".formatted(event.members, sent).replace('\'', '"'));
+    offsets[record.partition()]++;
     record.headers().add("__debezium.context.runId", ("run " + run).getBytes(UTF_8));
     if (!event.header.isEmpty()) {
       record.headers().add(event.header, new byte[0]);

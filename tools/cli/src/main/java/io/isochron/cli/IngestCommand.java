@@ -67,6 +67,11 @@ final class IngestCommand implements Callable<Integer> {
   boolean hasFlatArrays;
 
   @Option(
+      names = "--immediate-keys",
+      description = "Says that the primary key at Debezium's source is not deferrable.")
+  boolean hasImmediateKeys;
+
+  @Option(
       names = "--interval",
       paramLabel = "TIME",
       description = "How long a record waits for others to share its delta. The default is 500ms.")
@@ -104,7 +109,7 @@ final class IngestCommand implements Callable<Integer> {
             format,
             columns,
             ignoresUnknown,
-            new Ingest.Connector(decimals, bytes, sendsNulls, hasFlatArrays),
+            new Ingest.Connector(decimals, bytes, sendsNulls, hasFlatArrays, hasImmediateKeys),
             TimeSpan.parse(interval),
             mostRecords,
             skips.stream().map(Ingest.Skip::parse).toList(),

@@ -1,6 +1,7 @@
 package io.isochron.feeds.ingest;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import io.isochron.client.Sql;
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.error.SqlState;
@@ -19,23 +20,42 @@ final class DebeziumDecoder implements Decoder {
   /** That of its create. */
   private static final String OLD_KEY = "__debezium.oldkey";
 
+  /** What is read of an event. */
+  private enum Part {
+    OLD_KEY,
+    NEW_KEY,
+    ROW,
+    /** A new row in which a NULL may stand for a large value that was left alone. */
+    CHANGES
+  }
+
+  /** As in {@link Unlogged}. */
+  private record Lacking(List<String> columns, List<String> nulls) {}
+
   private final LineBuilder line;
   private final DebeziumValues values;
+  private final boolean hasImmediateKeys;
   private final Envelope.Reader envelopes = new Envelope.Reader();
 
   DebeziumDecoder(LineBuilder line, Ingest.Connector connector) {
     this.line = line;
     values = new DebeziumValues(connector);
+    hasImmediateKeys = connector.hasImmediateKeys();
   }
 
   @Override
   public Line decode(ConsumerRecord<byte[], byte[]> record) throws IOException {
+    // Kafka keeps a key's last event, which may be the delete of only one of its two rows.
+    if (has(record, Compaction.IN_DOUBT) && !hasImmediateKeys && line.hasKey()) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "Kafka may have compacted records of its partition away, which loses rows if the source's key is deferrable; give --immediate-keys if it is not, or else ingest a new snapshot from a topic that is not compacted");
+    }
     if (has(record, Repeats.REPEAT)) {
       return Line.passing(record.partition(), record.offset());
     }
     if (has(record, Repeats.MAY_REPEAT)) {
       throw SqlState.NOT_SUPPORTED.error(
-          "Debezium may have sent it before its restart too, and the table has no primary key to tell by; compare the table with its source, and insert the row yourself if it is missing");
+          "Debezium may have sent it before its restart too, and the table has no primary key to tell by; compare the table with its source, and insert yourself what is missing of its statement's rows");
     }
     Envelope envelope = record.value() == null ? null : envelopes.read(record.value());
     if ((envelope == null || envelope.isNull) && mayStandForDelete(record)) {
@@ -77,7 +97,9 @@ final class DebeziumDecoder implements Decoder {
     if (deletes || envelope.op.equals("u")) {
       requireSameKey(record, envelope);
     }
-    List<String> unlogged = readRow(value, envelope, deletes ? "before" : "after", deletes);
+    boolean mayLackValues = envelope.op.equals("u") ? envelope.before < 0 : has(record, OLD_KEY);
+    Lacking unlogged =
+        readRow(value, envelope, deletes ? Part.OLD_KEY : mayLackValues ? Part.CHANGES : Part.ROW);
     Line read = line.finish(record, deletes);
     if (deletes) {
       read =
@@ -85,15 +107,18 @@ final class DebeziumDecoder implements Decoder {
               ? read.doubting(doubtfulKey(value, envelope))
               : read;
       return has(record, NEW_KEY)
-          ? read.as(new KeyChange.From(source(value, envelope), line.keyValues()), null)
+          ? read.as(
+              new KeyChange.From(
+                  source(value, envelope), line.keyValues(), doubtfulKey(value, envelope) != null),
+              null)
           : read;
     }
-    if (unlogged.isEmpty()) {
+    if (unlogged.columns.isEmpty()) {
       return has(record, OLD_KEY)
           ? read.as(new KeyChange.To(source(value, envelope), line.keyValues()), null)
           : read;
     }
-    Unlogged lacking = new Unlogged(line.keyValues(), unlogged);
+    Unlogged lacking = new Unlogged(line.keyValues(), unlogged.columns, unlogged.nulls);
     if (lacking.key().isEmpty()) {
       throw SqlState.NOT_SUPPORTED.error(lacking.refusal("it has no key to find them by"));
     }
@@ -145,7 +170,7 @@ final class DebeziumDecoder implements Decoder {
       throw SqlState.INVALID_TEXT.error(
           "it is a tombstone whose delete Kafka no longer has, and its key is not a JSON object that names the row");
     }
-    readRow(tombstone.key(), key.start(), key.schema(), true);
+    readRow(tombstone.key(), key.start(), key.schema(), Part.OLD_KEY);
     return line.finish(tombstone, true).of(RowEvent.ofTombstone(line.keyValues()));
   }
 
@@ -159,9 +184,9 @@ final class DebeziumDecoder implements Decoder {
               .formatted(String.join(", ", key.names())));
     }
     if (key == null && envelope.before >= 0 && envelope.after >= 0) {
-      readRow(record.value(), envelope, "before", true);
+      readRow(record.value(), envelope, Part.OLD_KEY);
       String old = line.keyValues();
-      readRow(record.value(), envelope, "after", true);
+      readRow(record.value(), envelope, Part.NEW_KEY);
       if (!old.isEmpty() && !old.equals(line.keyValues())) {
         throw SqlState.NOT_SUPPORTED.error(
             "it gives a row another key in one event, as for a source with no primary key; update the row yourself");
@@ -179,23 +204,21 @@ final class DebeziumDecoder implements Decoder {
     }
   }
 
-  private List<String> readRow(byte[] value, Envelope envelope, String member, boolean onlyKey)
-      throws IOException {
-    int start = member.equals("before") ? envelope.before : envelope.after;
+  private Lacking readRow(byte[] value, Envelope envelope, Part part) throws IOException {
+    String member = part == Part.OLD_KEY ? "before" : "after";
+    int start = part == Part.OLD_KEY ? envelope.before : envelope.after;
     if (start < 0) {
       throw SqlState.INVALID_TEXT.error("its \"%s\" has no row".formatted(member));
     }
     return readRow(
-        value,
-        start,
-        envelope.schema == null ? null : envelope.schema.parts().get(member),
-        onlyKey);
+        value, start, envelope.schema == null ? null : envelope.schema.parts().get(member), part);
   }
 
   /** Returns the columns whose values the source has not logged. */
-  private List<String> readRow(
-      byte[] bytes, int start, @Nullable ConnectSchema row, boolean onlyKey) throws IOException {
-    List<String> unlogged = new ArrayList<>();
+  private Lacking readRow(byte[] bytes, int start, @Nullable ConnectSchema row, Part part)
+      throws IOException {
+    boolean onlyKey = part == Part.OLD_KEY || part == Part.NEW_KEY;
+    Lacking unlogged = new Lacking(new ArrayList<>(), new ArrayList<>());
     line.begin();
     try (JsonParser json = JsonDecoder.at(bytes, start)) {
       for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
@@ -203,22 +226,34 @@ final class DebeziumDecoder implements Decoder {
         int column = line.column(name);
         if (column == LineBuilder.IGNORED || onlyKey && !line.isKey(column)) {
           json.skipChildren();
-        } else if (!readValue(json, column, row == null ? null : row.parts().get(name))) {
-          unlogged.add(line.field(column).name());
+          continue;
+        }
+        Field field = line.field(column);
+        ConnectSchema schema = row == null ? null : row.parts().get(name);
+        boolean mayBeKept =
+            part == Part.CHANGES
+                && json.currentToken() == JsonToken.VALUE_NULL
+                && DebeziumValues.lacksPlaceholder(field.type(), schema);
+        if (!readValue(json, column, schema, mayBeKept)) {
+          unlogged.columns.add(field.name());
+        }
+        if (mayBeKept) {
+          unlogged.nulls.add(field.name());
         }
       }
     }
     return unlogged;
   }
 
-  private boolean readValue(JsonParser json, int column, @Nullable ConnectSchema schema)
+  private boolean readValue(
+      JsonParser json, int column, @Nullable ConnectSchema schema, boolean mayBeKept)
       throws IOException {
     try {
       String text = values.read(json, line.field(column).type(), schema);
-      if (text == null) {
-        line.set(column, null);
-      } else if (text.equals(DebeziumValues.UNLOGGED)) {
+      if (mayBeKept || DebeziumValues.UNLOGGED.equals(text)) {
         return false;
+      } else if (text == null) {
+        line.set(column, null);
       } else {
         line.set(column, text.toCharArray(), 0, text.length());
       }

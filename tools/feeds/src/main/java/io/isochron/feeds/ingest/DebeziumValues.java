@@ -51,6 +51,18 @@ final class DebeziumValues {
   /** What Debezium writes for each row of an array of two dimensions, unless it writes NULL. */
   private static final Pattern JAVA_ARRAY = Pattern.compile("\\[+(L[\\w.$]+;|B)@[0-9a-f]{1,8}");
 
+  /** Debezium has a placeholder for every array that one of these can stand for. */
+  private static final Set<DataType.Kind> WITH_PLACEHOLDER =
+      Set.of(
+          DataType.Kind.INTEGER,
+          DataType.Kind.UUID,
+          DataType.Kind.JSON,
+          DataType.Kind.JSONB,
+          DataType.Kind.BYTEA,
+          DataType.Kind.DATE);
+
+  private static final Pattern TEMPORAL = Pattern.compile("Date|Time");
+
   private final Ingest.Connector connector;
 
   DebeziumValues(Ingest.Connector connector) {
@@ -79,6 +91,9 @@ final class DebeziumValues {
   /** The value that a parser is at, for a column of a type; or {@link #UNLOGGED}. */
   @Nullable String read(JsonParser json, DataType type, @Nullable ConnectSchema schema)
       throws IOException {
+    if (json.currentToken() == JsonToken.VALUE_NULL) {
+      requireFlatNull(type, schema);
+    }
     String forNull = schema == null || connector.sendsNulls() ? null : schema.forNull();
     if (forNull == null && json.currentToken().isScalarValue()) {
       return textOrUnlogged(json, type, schema);
@@ -93,6 +108,16 @@ final class DebeziumValues {
       again.nextToken();
       return UNLOGGED_STRUCTURES.contains(sent) ? UNLOGGED : textOrUnlogged(again, type, schema);
     }
+  }
+
+  /** Whether Debezium may send NULL for a large value of this column that was not logged. */
+  static boolean lacksPlaceholder(DataType type, @Nullable ConnectSchema schema) {
+    ConnectSchema items = schema == null ? null : schema.parts().get(ConnectSchema.ITEMS);
+    if (!type.isArray()) {
+      return items != null;
+    }
+    return !WITH_PLACEHOLDER.contains(type.scalar().kind())
+        || items != null && items.type().equals("int16");
   }
 
   /** An old value, unless Debezium may have made it up, or it cannot be compared. */
@@ -135,10 +160,25 @@ final class DebeziumValues {
         json.nextToken();
       }
       if (json.currentToken() == JsonToken.END_ARRAY) {
-        throw new IllegalArgumentException(
-            "its array has no values, as Debezium sends one of several dimensions; leave the column out with column.exclude.list, or give --flat-arrays if the source has no such arrays");
+        throw mayBeNested("its array has no values");
       }
     }
+  }
+
+  /** If such an array has dates or times, it sends NULL for all of it. */
+  private void requireFlatNull(DataType type, @Nullable ConnectSchema schema) {
+    ConnectSchema items = schema == null ? null : schema.parts().get(ConnectSchema.ITEMS);
+    if (!connector.hasFlatArrays()
+        && (items != null || type.isArray())
+        && TEMPORAL.matcher(items == null ? usualName(type.scalar()) : items.name()).find()) {
+      throw mayBeNested("its array is NULL");
+    }
+  }
+
+  private static IllegalArgumentException mayBeNested(String sign) {
+    return new IllegalArgumentException(
+        sign
+            + ", as Debezium sends one of several dimensions; leave the column out with column.exclude.list, or give --flat-arrays if the source has no such arrays");
   }
 
   private @Nullable String text(JsonParser json, DataType type, @Nullable ConnectSchema schema)

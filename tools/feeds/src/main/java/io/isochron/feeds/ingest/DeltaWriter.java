@@ -12,7 +12,9 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.ListIterator;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -193,7 +195,11 @@ final class DeltaWriter {
     if (!table.isReadable(connection)) {
       // An update can lack its row only after a gap in the offsets, which stops it by itself.
       return run.stream()
-          .filter(it -> it.doubtfulKey() != null || it.unlogged() != null && it.keyChange() != null)
+          .filter(
+              it ->
+                  it.doubtfulKey() != null
+                      || it.unlogged() != null
+                          && (it.keyChange() != null || !it.unlogged().nulls().isEmpty()))
           .findFirst()
           .map(
               it ->
@@ -211,15 +217,23 @@ final class DeltaWriter {
     return hasRowsOf(connection, partial)
         ? null
         : BadRecord.unfit(
-            partial.getFirst(),
-            requireNonNull(partial.getFirst().unlogged()).refusal("the table does not have them"));
+            partial.getFirst(), requireNonNull(partial.getFirst().unlogged()).refusal());
   }
 
   private boolean hasRowsOf(WireConnection connection, List<Line> partial) throws SQLException {
-    Stream<String> all = partial.stream().map(it -> requireNonNull(it.unlogged()).key()).distinct();
-    for (List<String> keys : all.gather(Gatherers.windowFixed(TargetTable.KEYS_A_QUERY)).toList()) {
-      if (table.count(connection, keys) < keys.size()) {
-        return false;
+    Map<String, List<String>> byCondition =
+        partial.stream()
+            .map(it -> requireNonNull(it.unlogged()))
+            .collect(
+                Collectors.groupingBy(
+                    Unlogged::condition, Collectors.mapping(Unlogged::key, Collectors.toList())));
+    for (var alike : byCondition.entrySet()) {
+      Stream<String> all = alike.getValue().stream().distinct();
+      for (List<String> keys :
+          all.gather(Gatherers.windowFixed(TargetTable.KEYS_A_QUERY)).toList()) {
+        if (table.count(connection, keys, alike.getKey()) < keys.size()) {
+          return false;
+        }
       }
     }
     return true;

@@ -22,6 +22,12 @@ record EarlierRecords(TopicAdmin admin, Layout layout) {
     void take(ConsumerRecord<byte[], byte[]> record) throws E;
   }
 
+  List<TopicReader.Start> starts() {
+    try (TopicReader reader = new TopicReader(admin, layout, _ -> 0)) {
+      return reader.starts();
+    }
+  }
+
   /** Gives out those of a time or later that come before an offset for each partition. */
   <E extends Exception> void read(long sinceMillis, List<Long> before, Taker<E> taker) throws E {
     if (before.stream().allMatch(it -> it == 0)) {

@@ -44,12 +44,14 @@ public record Ingest(
    *
    * @param sendsNulls whether a NULL comes as such, and never as its column's default
    * @param hasFlatArrays whether no array of the source has several dimensions
+   * @param hasImmediateKeys whether the source's primary key is not deferrable
    */
   public record Connector(
       @Nullable DecimalSpelling decimals,
       @Nullable ByteSpelling bytes,
       boolean sendsNulls,
-      boolean hasFlatArrays) {}
+      boolean hasFlatArrays,
+      boolean hasImmediateKeys) {}
 
   /** How Debezium writes bytes as a string. */
   public enum ByteSpelling {

@@ -120,7 +120,11 @@ public final class Ingester {
             position.of(Fact.DOUBTS), () -> isDebezium() && admin.mayBeCompacted(), reader::latest);
     EarlierRecords earlier = new EarlierRecords(admin, layout);
     RepeatWatch repeats =
-        new RepeatWatch(earlier, position.of(Fact.OFFSETS), !table.key().isEmpty());
+        new RepeatWatch(
+            earlier,
+            position.of(Fact.OFFSETS),
+            link.retrying(position::appliedMillis),
+            !table.key().isEmpty());
     Supplier<List<ConsumerRecord<byte[], byte[]>>> poll =
         () -> {
           List<ConsumerRecord<byte[], byte[]>> records = compaction.marked(reader.poll(POLL));

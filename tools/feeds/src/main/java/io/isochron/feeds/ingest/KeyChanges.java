@@ -110,7 +110,7 @@ final class KeyChanges {
             ready = new ArrayList<>();
             changed = new HashSet<>();
           }
-          byte[] old = wanted == null ? Bytes.EMPTY : oldRows.valuesBefore(line, wanted.columns());
+          byte[] old = wanted == null ? Bytes.EMPTY : oldRows.valuesBefore(line, wanted);
           if (old.length > 0) {
             release(from.id(), old);
           }
@@ -143,7 +143,7 @@ final class KeyChanges {
           release(id, Bytes.EMPTY);
         } else if (writer.position().hasApplied(delete)) {
           Unlogged wanted = requireNonNull(requireNonNull(creates.get(id)).unlogged());
-          release(id, oldRows.valuesBefore(delete, wanted.columns()));
+          release(id, oldRows.valuesBefore(delete, wanted));
         }
       }
       // Each waits for a delete that is behind another, which no source brings about.

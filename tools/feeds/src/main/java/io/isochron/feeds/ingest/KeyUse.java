@@ -104,9 +104,9 @@ final class KeyUse {
     return rows.isEmpty() && old != null;
   }
 
-  /** Whether the old row may still be there, under one that a change of key has brought. */
-  boolean mayCoverOldRow() {
-    return old != null && !isOldNamed && rows.stream().anyMatch(it -> it.keyChange() != null);
+  /** The old row counts unless an event has named it. */
+  boolean mayHaveTwoRows() {
+    return rows.size() + (old != null && !isOldNamed ? 1 : 0) > 1;
   }
 
   private static RowEvent event(Line line) {

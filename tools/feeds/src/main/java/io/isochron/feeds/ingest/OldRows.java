@@ -1,5 +1,6 @@
 package io.isochron.feeds.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -21,12 +22,20 @@ record OldRows(GatewayLink link, TargetTable table, Position position) {
    * Some columns, as a line of CSV, of the row that a delete has found or is about to. Empty if the
    * table cannot vouch for them.
    */
-  byte[] valuesBefore(Line delete, List<String> columns) throws SQLException {
+  byte[] valuesBefore(Line delete, Unlogged wanted) throws SQLException {
+    KeyChange.From from = (KeyChange.From) requireNonNull(delete.keyChange());
+    if (from.isWhole() && wanted.nulls().equals(wanted.columns())) {
+      return (",".repeat(wanted.nulls().size() - 1) + "\n").getBytes(UTF_8);
+    }
     if (position.doubts(delete)) {
       return Bytes.EMPTY;
     }
-    String key = requireNonNull(delete.keyChange()).key();
-    return requireNonNullElse(before(delete, key, Sql.identifiers(columns)), Bytes.EMPTY);
+    String query =
+        "SELECT "
+            + Sql.identifiers(wanted.columns())
+            + table.rowsOf(List.of(from.key()))
+            + wanted.condition();
+    return requireNonNullElse(before(delete, query), Bytes.EMPTY);
   }
 
   /**
@@ -34,7 +43,10 @@ record OldRows(GatewayLink link, TargetTable table, Position position) {
    * line. Empty if there was no such row, and null if that delta cannot be read.
    */
   byte @Nullable [] before(Line line, String key, String expressions) throws SQLException {
-    String query = "SELECT " + expressions + table.rowsOf(List.of(key));
+    return before(line, "SELECT " + expressions + table.rowsOf(List.of(key)));
+  }
+
+  private byte @Nullable [] before(Line line, String query) throws SQLException {
     if (!position.hasApplied(line)) {
       return link.retrying(it -> row(it, query));
     }
@@ -60,7 +72,7 @@ record OldRows(GatewayLink link, TargetTable table, Position position) {
       return keys;
     }
     if (keys.size() <= TargetTable.KEYS_A_QUERY) {
-      long count = link.retrying(it -> table.count(it, keys));
+      long count = link.retrying(it -> table.count(it, keys, ""));
       if (count == 0 || count == keys.size()) {
         return count == 0 ? List.of() : keys;
       }

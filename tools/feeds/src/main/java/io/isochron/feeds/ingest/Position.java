@@ -68,6 +68,19 @@ final class Position {
     return true;
   }
 
+  /** When the last records were applied, or 0 if none has been. */
+  long appliedMillis(WireConnection connection) throws SQLException {
+    long last = 0;
+    for (Offsets offsets : series(Fact.OFFSETS)) {
+      for (String millis :
+          Offsets.ofLabel(
+              connection, "(extract(epoch FROM committed_at) * 1000)::bigint", offsets.label())) {
+        last = Math.max(last, Long.parseLong(millis));
+      }
+    }
+    return last;
+  }
+
   boolean hasApplied(Line line) {
     return line.offset()
         < series(Fact.OFFSETS)

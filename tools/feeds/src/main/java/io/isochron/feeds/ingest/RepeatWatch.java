@@ -11,17 +11,21 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 final class RepeatWatch {
   private final EarlierRecords earlier;
   private final List<Long> next;
+  private final List<Long> applied;
+  private final long appliedMillis;
   private final boolean hasKey;
   private final Envelope.Reader envelopes = new Envelope.Reader();
   private Repeats repeats;
   private long knownSinceMillis;
 
-  /** The records begin at {@code offsets}. */
-  RepeatWatch(EarlierRecords earlier, List<Long> offsets, boolean hasKey) {
+  /** The records begin at {@code offsets}. Those before were applied by {@code appliedMillis}. */
+  RepeatWatch(EarlierRecords earlier, List<Long> offsets, long appliedMillis, boolean hasKey) {
+    applied = offsets;
+    this.appliedMillis = appliedMillis;
     this.earlier = earlier;
     this.hasKey = hasKey;
     next = new ArrayList<>(offsets);
-    repeats = new Repeats(hasKey);
+    repeats = new Repeats(hasKey, Long.MIN_VALUE);
     knownSinceMillis = offsets.stream().allMatch(it -> it == 0) ? Long.MIN_VALUE : Long.MAX_VALUE;
   }
 
@@ -37,12 +41,29 @@ final class RepeatWatch {
               : place.millis();
       if (millis - EarlierRecords.SKEW_MILLIS < knownSinceMillis) {
         knownSinceMillis = millis - 2 * EarlierRecords.SKEW_MILLIS;
-        repeats = new Repeats(hasKey);
+        repeats = new Repeats(hasKey, hasKey ? Long.MIN_VALUE : deletedUntilMillis());
         earlier.read(knownSinceMillis, next, it -> repeats.mark(SentEvent.of(it, envelopes)));
       }
       repeats.mark(event);
       next.set(record.partition(), record.offset() + 1);
     }
     return records;
+  }
+
+  /**
+   * The latest commit that an event can have which has been applied, and which Kafka has deleted.
+   */
+  private long deletedUntilMillis() {
+    long until = Long.MIN_VALUE;
+    for (TopicReader.Start start : earlier.starts()) {
+      long taken =
+          next.get(start.partition()) > applied.get(start.partition())
+              ? System.currentTimeMillis()
+              : appliedMillis;
+      if (start.offset() > 0) {
+        until = Math.max(until, Math.min(start.millis(), taken) + EarlierRecords.SKEW_MILLIS);
+      }
+    }
+    return until;
   }
 }

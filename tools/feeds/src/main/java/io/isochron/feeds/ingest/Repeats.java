@@ -61,14 +61,19 @@ final class Repeats {
   private record Applied(SourcePlace place, int run) {}
 
   private final boolean hasKey;
+  private final int mostEvents;
+  private final long deletedUntilMillis;
   private final SequencedMap<UUID, Copies> seen = new LinkedHashMap<>();
   private final Set<String> snapshots = new HashSet<>();
 
   /** By partition. Records with no key go to any, and count as partition -1. */
   private final Map<Integer, Applied> lastApplied = new HashMap<>();
 
-  /** The last event that there was no more room for. */
+  /** No event that there was no more room for is later, by the clock or in the log. */
   private @Nullable SourcePlace forgotten;
+
+  /** That of the last event that added a row. */
+  private String lastNewPlace = "";
 
   /** Counts the connector's runs from 1. */
   private int run;
@@ -81,8 +86,15 @@ final class Repeats {
 
   private boolean runHasNewRow;
 
-  Repeats(boolean hasKey) {
+  /** Events that were committed up to {@code deletedUntilMillis} may be gone from Kafka. */
+  Repeats(boolean hasKey, long deletedUntilMillis) {
+    this(hasKey, deletedUntilMillis, MOST_EVENTS);
+  }
+
+  Repeats(boolean hasKey, long deletedUntilMillis, int mostEvents) {
     this.hasKey = hasKey;
+    this.deletedUntilMillis = deletedUntilMillis;
+    this.mostEvents = mostEvents;
   }
 
   void mark(SentEvent event) {
@@ -96,30 +108,34 @@ final class Repeats {
       return;
     }
     boolean isFirst = run == 0;
-    followRuns(record, envelope, place);
+    boolean beginsRun = followRuns(record, envelope, place);
     String header;
     if (envelope.op.equals("r")) {
       header =
           !hasKey && snapshots.add(runId + " " + place.lsn()) && !isFirst ? ANOTHER_SNAPSHOT : null;
     } else {
-      header = hasKey ? ofKeyed(record, envelope, place) : ofKeyless(record, envelope, place);
+      header =
+          hasKey ? ofKeyed(record, envelope, place) : ofKeyless(record, envelope, place, beginsRun);
     }
     if (header != null) {
       record.headers().add(header, Bytes.EMPTY);
     }
   }
 
-  private void followRuns(ConsumerRecord<?, ?> record, Envelope envelope, SourcePlace place) {
+  /** Returns whether the event begins one. */
+  private boolean followRuns(ConsumerRecord<?, ?> record, Envelope envelope, SourcePlace place) {
     Header header = record.headers().lastHeader(RUN_ID);
     long id = header == null || header.value() == null ? 0 : Hash.of(header.value());
     long made = envelope.madeMillis == 0 ? record.timestamp() : envelope.madeMillis;
-    if (run == 0 || id != runId || id == 0 && made - lastMadeMillis > RESTART_MILLIS) {
+    boolean begins = run == 0 || id != runId || id == 0 && made - lastMadeMillis > RESTART_MILLIS;
+    if (begins) {
       run++;
       firstPlaceOfRun = place.name();
       runHasNewRow = false;
     }
     runId = id;
     lastMadeMillis = made;
+    return begins;
   }
 
   /**
@@ -147,22 +163,27 @@ final class Repeats {
   }
 
   private @Nullable String ofKeyless(
-      ConsumerRecord<byte[], byte[]> record, Envelope envelope, SourcePlace place) {
+      ConsumerRecord<byte[], byte[]> record,
+      Envelope envelope,
+      SourcePlace place,
+      boolean beginsRun) {
     boolean mayBeForgotten =
-        forgotten != null
-            && place.millis() <= forgotten.millis()
-            && SourcePlace.LOG_ORDER.compare(place, forgotten) < (place.lsn() == 0 ? 0 : 1);
+        place.millis() <= deletedUntilMillis
+            || forgotten != null
+                && place.millis() <= forgotten.millis()
+                && SourcePlace.LOG_ORDER.compare(place, forgotten) < (place.lsn() == 0 ? 0 : 1);
     Copies copies = copiesOf(record, envelope, place);
-    mayBeForgotten &= copies.rows == 0;
     boolean isNew = countsAsNew(copies, envelope);
-    if (mayBeForgotten
-        || copies.spansRuns
-            && place.name().equals(firstPlaceOfRun)
-            && (copies.rows > 1 || runHasNewRow)) {
-      return MAY_REPEAT;
-    }
+    // The run before may have ended amid these rows, and this one have gone on from there.
+    boolean mayGoOn = beginsRun && place.name().equals(lastNewPlace);
+    boolean isInDoubt =
+        mayBeForgotten && isNew
+            || copies.spansRuns
+                && place.name().equals(firstPlaceOfRun)
+                && (copies.rows > 1 || runHasNewRow || mayGoOn);
+    lastNewPlace = isNew ? place.name() : lastNewPlace;
     runHasNewRow |= isNew;
-    return isNew ? null : REPEAT;
+    return isInDoubt ? MAY_REPEAT : isNew ? null : REPEAT;
   }
 
   /** Whether this run has now sent more such rows than any before it. */
@@ -191,9 +212,10 @@ final class Repeats {
             : Hash.of(envelope.beforeHash, envelope.afterHash, 0);
     UUID identity = UUID.nameUUIDFromBytes((place.name() + envelope.op + row).getBytes(UTF_8));
     Copies copies = seen.computeIfAbsent(identity, _ -> new Copies(place, run));
-    if (seen.size() > MOST_EVENTS) {
+    if (seen.size() > mostEvents) {
       Copies oldest = seen.pollFirstEntry().getValue();
-      forgotten = new SourcePlace("", oldest.millis, oldest.turn, oldest.lsn, 0);
+      SourcePlace last = new SourcePlace("", oldest.millis, oldest.turn, oldest.lsn, 0);
+      forgotten = forgotten == null ? last : forgotten.orLater(last);
     }
     return copies;
   }

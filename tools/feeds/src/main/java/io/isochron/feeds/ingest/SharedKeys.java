@@ -50,7 +50,9 @@ final class SharedKeys {
   }
 
   Outcome write(List<Line> lines) throws SQLException {
-    if (ingest.format() != Ingest.Format.DEBEZIUM || oldRows.table().key().isEmpty()) {
+    if (ingest.format() != Ingest.Format.DEBEZIUM
+        || ingest.connector().hasImmediateKeys()
+        || oldRows.table().key().isEmpty()) {
       return writer.write(lines);
     }
     if (writer.hasWrittenAll()) {
@@ -89,7 +91,7 @@ final class SharedKeys {
     }
     List<Long> applied = oldRows.position().of(Position.Fact.OFFSETS);
     Envelope.Reader envelopes = new Envelope.Reader();
-    Repeats repeats = new Repeats(true);
+    Repeats repeats = new Repeats(true, Long.MIN_VALUE);
     Decoder decoder = Decoder.of(ingest, oldRows.table());
     earlier.read(
         firsts.values().stream().mapToLong(RowEvent::millis).min().orElseThrow()
@@ -134,14 +136,15 @@ final class SharedKeys {
           new SourceTransaction(event.transaction(), MOST_BYTES / earlier.layout().partitions());
       transactions.put(line.partition(), transaction);
     }
+    if (event.kind() == RowEvent.Kind.DELETE && transaction.mayHaveForgotten(event)) {
+      throw refusal("it changed more keys than ingest can keep in mind");
+    }
     KeyUse use = transaction.remove(event);
     if (use == null) {
       if (event.kind() == RowEvent.Kind.UPDATE) {
         return line;
       } else if (event.kind() == RowEvent.Kind.CREATE) {
         use = new KeyUse(new Displaced(line, batch.lineBefore(line, event)));
-      } else if (transaction.mayHaveForgotten(event)) {
-        throw refusal("it changed more keys than ingest can keep in mind");
       } else {
         use = new KeyUse(null);
       }
@@ -163,7 +166,7 @@ final class SharedKeys {
     return SqlState.NOT_SUPPORTED.error(
         "it deletes a key that its transaction may have given to a second row, and "
             + reason
-            + "; else give the key the source's row yourself");
+            + "; give --immediate-keys if the source's key is not deferrable, or else give the key the source's row yourself");
   }
 
   /** The row that a create has met, if any. It is looked up only if a delete follows. */

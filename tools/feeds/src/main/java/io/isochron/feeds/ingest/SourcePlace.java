@@ -59,6 +59,12 @@ record SourcePlace(String name, long millis, long turn, long lsn, long transacti
             id < 0 || lsn == 0 ? 0 : Hash.of(id, millis, 0));
   }
 
+  /** A nameless place that neither is after. Commits are not stamped quite in their order. */
+  SourcePlace orLater(SourcePlace other) {
+    SourcePlace last = LOG_ORDER.compare(this, other) < 0 ? other : this;
+    return new SourcePlace("", Math.max(millis, other.millis), last.turn, last.lsn, 0);
+  }
+
   private static long turnOf(String sequence) {
     Matcher first = SEQUENCE.matcher(sequence);
     if (!first.lookingAt()) {

@@ -51,13 +51,13 @@ final class SourceTransaction {
     while (bytes > mostBytes) {
       var oldest = uses.pollFirstEntry();
       bytes -= oldest.getValue().bytes;
-      if (oldest.getValue().use.mayCoverOldRow() && !isFull()) {
+      if (oldest.getValue().use.mayHaveTwoRows() && !isFull()) {
         forgotten.add(hash(oldest.getKey()));
       }
     }
   }
 
-  /** Whether a key that it has no use of may have two rows all the same. */
+  /** Whether a key may have a row that its use does not show. */
   boolean mayHaveForgotten(RowEvent event) {
     return !forgotten.isEmpty() && (isFull() || forgotten.contains(hash(event.key())));
   }

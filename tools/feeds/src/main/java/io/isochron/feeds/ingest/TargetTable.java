@@ -54,9 +54,9 @@ record TargetTable(
         .formatted(sqlName, Sql.identifiers(key), String.join(", ", keys));
   }
 
-  /** How many of some keys have rows. */
-  long count(WireConnection connection, List<String> keys) throws SQLException {
-    return Long.parseLong(connection.run("SELECT count(*)" + rowsOf(keys)).getFirst());
+  /** How many of some keys have rows that meet the rest of a WHERE clause. */
+  long count(WireConnection connection, List<String> keys, String rest) throws SQLException {
+    return Long.parseLong(connection.run("SELECT count(*)" + rowsOf(keys) + rest).getFirst());
   }
 
   boolean isSurelyEmpty(WireConnection connection) throws SQLException {

@@ -112,10 +112,7 @@ final class TopicReader implements AutoCloseable {
   /** For each partition, the first offset whose record is of this time or later. */
   List<Long> since(long millis) {
     List<Long> latest = latest();
-    Map<TopicPartition, OffsetAndTimestamp> found =
-        consumer.offsetsForTimes(
-            names(_ -> true).stream()
-                .collect(Collectors.toMap(it -> it, _ -> Math.max(0, millis))));
+    Map<TopicPartition, OffsetAndTimestamp> found = firstsSince(millis);
     return names(_ -> true).stream()
         .map(
             it ->
@@ -123,6 +120,33 @@ final class TopicReader implements AutoCloseable {
                     .map(OffsetAndTimestamp::offset)
                     .orElse(latest.get(it.partition())))
         .toList();
+  }
+
+  /**
+   * Where a partition begins.
+   *
+   * @param millis the timestamp of its first record, or the present if it has none
+   */
+  record Start(int partition, long offset, long millis) {}
+
+  List<Start> starts() {
+    Map<TopicPartition, OffsetAndTimestamp> firsts = firstsSince(0);
+    List<Long> earliest = earliest();
+    return names(_ -> true).stream()
+        .map(
+            it ->
+                new Start(
+                    it.partition(),
+                    earliest.get(it.partition()),
+                    Optional.ofNullable(firsts.get(it))
+                        .map(OffsetAndTimestamp::timestamp)
+                        .orElseGet(System::currentTimeMillis)))
+        .toList();
+  }
+
+  private Map<TopicPartition, OffsetAndTimestamp> firstsSince(long millis) {
+    return consumer.offsetsForTimes(
+        names(_ -> true).stream().collect(Collectors.toMap(it -> it, _ -> Math.max(0, millis))));
   }
 
   private List<Long> inOrder(Map<TopicPartition, Long> offsets) {

@@ -31,7 +31,7 @@ class DebeziumTest {
           List.of(),
           RowTies.NONE);
 
-  private Ingest.Connector connector = new Ingest.Connector(null, null, false, false);
+  private Ingest.Connector connector = new Ingest.Connector(null, null, false, false, false);
 
   /** Its line, or why it is refused. Apostrophes stand for quotes. */
   private String outcome(String key, @Nullable String value, String... headers) {
@@ -65,9 +65,9 @@ class DebeziumTest {
     assertThat(created(schema, "'raw':'deadbeef'")).contains("--bytes");
     assertThat(created("", "'raw':'deadbeef'")).contains("--bytes");
     assertThat(created("", "'raw':'3q2+7w=='")).isEqualTo("1,\\xdeadbeef,0");
-    connector = new Ingest.Connector(null, Ingest.ByteSpelling.HEX, false, false);
+    connector = new Ingest.Connector(null, Ingest.ByteSpelling.HEX, false, false, false);
     assertThat(created(schema, "'raw':'deadbeef'")).isEqualTo("1,\\xdeadbeef,0");
-    connector = new Ingest.Connector(null, Ingest.ByteSpelling.BASE64, false, false);
+    connector = new Ingest.Connector(null, Ingest.ByteSpelling.BASE64, false, false, false);
     assertThat(created(schema, "'raw':'3q2-7w=='")).isEqualTo("1,\\xdeadbeef,0");
   }
 
@@ -87,7 +87,7 @@ class DebeziumTest {
     assertThat(created(schema + true, "'n':5")).contains("replace.null.with.default");
     assertThat(created(schema + true, "'n':6")).isEqualTo("1,6,0");
     assertThat(created(schema + false, "'n':5")).isEqualTo("1,5,0");
-    connector = new Ingest.Connector(null, null, true, false);
+    connector = new Ingest.Connector(null, null, true, false, false);
     assertThat(created(schema + true, "'n':5")).isEqualTo("1,5,0");
   }
 
@@ -130,9 +130,14 @@ class DebeziumTest {
   void anArrayThatMayHaveHadSeveralDimensionsIsRefused() {
     assertThat(created("", "'days':[null,null]")).contains("--flat-arrays");
     assertThat(created("", "'doc':['[Ljava.lang.String;@19b1a8a0']")).contains("--flat-arrays");
+    assertThat(created("", "'days':null")).contains("--flat-arrays");
+    String moments =
+        "'field':'doc','type':'array','items':{'name':'io.debezium.time.MicroTimestamp'}";
+    assertThat(created(moments, "'doc':null")).contains("--flat-arrays");
     assertThat(created("", "'days':[null,0]")).contains("1970-01-01");
-    connector = new Ingest.Connector(null, null, false, true);
+    connector = new Ingest.Connector(null, null, false, true, false);
     assertThat(created("", "'days':[null]")).isEqualTo("1,{NULL},0");
+    assertThat(created("", "'days':null")).isEqualTo("1,,0");
   }
 
   @Test

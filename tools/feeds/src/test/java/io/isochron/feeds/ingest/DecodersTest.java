@@ -36,7 +36,7 @@ class DecodersTest {
   private final Decoder json = new JsonDecoder(new LineBuilder(TABLE, false));
   private final Decoder debezium =
       new DebeziumDecoder(
-          new LineBuilder(TABLE, false), new Ingest.Connector(null, null, false, false));
+          new LineBuilder(TABLE, false), new Ingest.Connector(null, null, false, false, false));
 
   /** Apostrophes stand for quotes. */
   private static Decoder.Decoded decode(Decoder decoder, String value) {
@@ -131,7 +131,8 @@ class DecodersTest {
   private static String thousandAs(DataType element) throws IOException {
     try (JsonParser parser = JsonDecoder.JSON.createParser("[1000]")) {
       parser.nextToken();
-      DebeziumValues values = new DebeziumValues(new Ingest.Connector(null, null, false, false));
+      DebeziumValues values =
+          new DebeziumValues(new Ingest.Connector(null, null, false, false, false));
       return requireNonNull(values.read(parser, element.array(), null));
     }
   }
