@@ -37,6 +37,23 @@ The cost is a second pass over each event on one thread, an eighth of the heap, 
 
 A later ingest finds the old row in the delta before the create's. So a create begins a new delta if its key has just been changed and a delete may follow. A row that comes and goes within one batch is not written at all.
 
+## Where the events hold no evidence
+
+Each pair below gives the very same records, so no reader can be right for both. `ingest` stops, and the user states what is true of the source.
+
+| One history | The other | The way out |
+| --- | --- | --- |
+| An update leaves a large `FLOAT8[]` alone | It sets the array to NULL | `REPLICA IDENTITY FULL`. If the row has NULL there, both agree, and nothing stops |
+| A `TIMESTAMP[]` has two dimensions | It is NULL | `--flat-arrays` |
+| A connector goes on with a `COPY`'s second equal row | It repeats its last event | A look at the source, and `--skip`. Any longer repeat shows itself, and is passed over |
+| A row is new | It repeats an event that Kafka has deleted | The same. It cannot be a repeat if it committed after that event was applied |
+| Deferrable keys 1 to 3 shift by one, and compaction leaves three tombstones and row 4 | One row moves from 1 to 4 | `--immediate-keys`. Tombstones expire, so any gap stops it |
+| A gap held a tombstone that has expired | It held old values | A new table, or `--skip` |
+
+Debezium 3.7.1 has a placeholder for arrays of text, JSON, UUID, bytes, dates, INT and BIGINT, and sent NULL for twelve other types. `INET[]` and `OID[]` are among them, and have the schemas of `TEXT[]` and `BIGINT[]`. So those two count as lacking one.
+
+Left: an ingest that runs, but lags by more than `delete.retention.ms`, can miss a tombstone. So can one that may not read the topic's settings.
+
 ## Tests
 
-`FeedsTest.debeziumFeedsATableOnlyOnceItsForeignKeysAreNotEnforced`, and `aTableEqualsItsSourceThroughSharedKeysAndRepeats` with `ModelSource`.
+`FeedsTest.debeziumFeedsATableOnlyOnceItsForeignKeysAreNotEnforced`, and `aTableEqualsItsSourceThroughSharedKeysAndRepeats` with `ModelSource`. `ForgettingTest` for what there is no room for.

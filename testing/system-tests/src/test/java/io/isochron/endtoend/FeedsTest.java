@@ -446,7 +446,7 @@ class FeedsTest extends OnCluster {
         new ModelSource(name, ModelSource.Key.valueOf(kind.toUpperCase(Locale.ROOT)), random);
     for (int round = 0; round < 2; round++) {
       List<ProducerRecord<String, String>> records = source.work(25);
-      int cut = random.nextInt(records.size());
+      int cut = Math.max(1, random.nextInt(records.size()));
       for (var part : List.of(records.subList(0, cut), records.subList(cut, records.size()))) {
         produce(part);
         ingestPastDoubts(name, source, mostRecords);
@@ -467,7 +467,7 @@ class FeedsTest extends OnCluster {
     String options = "--max-records " + mostRecords;
     Run run = ingestEvents(name, options);
     for (String place : source.doubtful()) {
-      if (run.output().strip().endsWith("--skip " + place)) {
+      if (run.output().contains("--skip " + place + " ")) {
         options += " --skip " + place;
         run = ingestEvents(name, options);
       }
@@ -653,6 +653,39 @@ class FeedsTest extends OnCluster {
     run(ingest + " --skip 0:8").succeeded();
     assertThat(first.rows("SELECT body FROM stale ORDER BY id"))
         .containsExactly("old", "other", "third");
+  }
+
+  @Test
+  void aDeleteWhoseTombstoneMayHaveExpiredStopsIngest() throws Exception {
+    first.run("CREATE TABLE lapsed (id INT PRIMARY KEY)");
+    try (Admin admin = admin()) {
+      Map<String, String> settings =
+          Map.of("cleanup.policy", "compact", "delete.retention.ms", "0");
+      admin
+          .createTopics(List.of(new NewTopic("lapsed", 1, (short) 1).configs(settings)))
+          .all()
+          .get();
+    }
+    LongFunction<ProducerRecord<String, String>> row =
+        id -> new ProducerRecord<>("lapsed", "{\"id\":" + id + "}", "{\"id\":" + id + "}");
+    String ingest = "ingest lapsed --from kafka:/lapsed --once";
+    for (long id = 1; id <= 2; id++) {
+      produce(List.of(row.apply(id)));
+      run(ingest).succeeded();
+    }
+    produce(List.of(row.apply(3)));
+    try (var producer = producer(Map.of("transactional.id", "lapsed"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("lapsed", "{\"id\":1}", null)).get();
+      producer.abortTransaction();
+    }
+    awaitSettled("lapsed", 5);
+    produce(List.of(row.apply(4)));
+    assertThat(run(ingest).failed()).contains("delete.retention.ms", "--skip 0:3-4");
+    assertThat(first.number("SELECT count(*) FROM lapsed")).isEqualTo(2);
+    run(ingest + " --skip 0:3-4").succeeded();
+    assertThat(first.number("SELECT count(*) FROM lapsed")).isEqualTo(4);
   }
 
   /** Until a topic's first partition has so many offsets, none of them in an open transaction. */

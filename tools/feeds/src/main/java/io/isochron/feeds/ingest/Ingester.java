@@ -112,6 +112,11 @@ public final class Ingester {
       TopicAdmin admin, Layout layout, TargetTable table, TopicReader reader, DeleteSearch search)
       throws SQLException {
     Position position = storedPosition(reader, layout, table);
+    long appliedMillis = link.retrying(position::appliedMillis);
+    if (!table.key().isEmpty()) {
+      new ExpiredDeletes(admin, layout, ingest.skips())
+          .requireNone(position.of(Fact.OFFSETS), appliedMillis);
+    }
     reader.seek(position.of(Fact.OFFSETS), position.of(Fact.EPOCHS), ingest.skips());
     spare = List.of();
     List<Long> end = ingest.stopsAtEnd() ? reader.latest() : List.of(Long.MAX_VALUE);
@@ -120,11 +125,7 @@ public final class Ingester {
             position.of(Fact.DOUBTS), () -> isDebezium() && admin.mayBeCompacted(), reader::latest);
     EarlierRecords earlier = new EarlierRecords(admin, layout);
     RepeatWatch repeats =
-        new RepeatWatch(
-            earlier,
-            position.of(Fact.OFFSETS),
-            link.retrying(position::appliedMillis),
-            !table.key().isEmpty());
+        new RepeatWatch(earlier, position.of(Fact.OFFSETS), appliedMillis, !table.key().isEmpty());
     Supplier<List<ConsumerRecord<byte[], byte[]>>> poll =
         () -> {
           List<ConsumerRecord<byte[], byte[]>> records = compaction.marked(reader.poll(POLL));

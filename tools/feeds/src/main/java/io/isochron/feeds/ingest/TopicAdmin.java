@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.config.ConfigResource;
@@ -47,11 +48,28 @@ final class TopicAdmin implements AutoCloseable {
 
   /** Also if this user may not see its settings. */
   boolean mayBeCompacted() {
+    return settings().map(TopicAdmin::compacts).orElse(true);
+  }
+
+  /** How long a tombstone stays; for ever, unless this user can see that the topic is compacted. */
+  long tombstoneMillis() {
+    return settings()
+        .map(
+            it ->
+                compacts(it)
+                    ? Long.parseLong(it.get("delete.retention.ms").value())
+                    : Long.MAX_VALUE)
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private static boolean compacts(Config settings) {
+    return settings.get("cleanup.policy").value().contains("compact");
+  }
+
+  private Optional<Config> settings() {
     ConfigResource name = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
     return answer(admin.describeConfigs(List.of(name)).all(), AuthorizationException.class)
-        .map(it -> requireNonNull(it.get(name)).get("cleanup.policy"))
-        .map(it -> it.value().contains("compact"))
-        .orElse(true);
+        .map(it -> it.get(name));
   }
 
   private static <T> Optional<T> answer(KafkaFuture<T> asked, Class<? extends Throwable> none) {
