@@ -33,6 +33,10 @@ which took a spare word. A member of format 4 leaves that word zero, and is aske
 Each probe used to work out its quorum and beacons anew, with two tallies, a map and three streams. That now happens only when all were asked, or the leader or voters have changed.
 
 `BeaconModelTest` has both new kinds of read, with nine planted bugs between them. `OneBeaconTest` counts the messages against real members.
+`isochron.sharingNodes` lets the fault test run with only one member's beacon, or with no shared memory at all.
+
+The model's first run had a counterexample that was its own fault: a deposed leader applied a later leader's entry without hearing of its term.
+With two beacons that had never mattered, since the index is read before both terms.
 
 ## Left
 

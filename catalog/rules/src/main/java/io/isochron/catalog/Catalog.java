@@ -41,6 +41,14 @@ public interface Catalog {
     return state();
   }
 
+  /**
+   * Whether {@link #state} was brought up to date within about this long, by this node's clock. It
+   * proves nothing. Sends no message.
+   */
+  default boolean hasHeardWithin(Duration span) {
+    return false;
+  }
+
   /** Raised each time that {@link #state} moves on. */
   Signal changed();
 

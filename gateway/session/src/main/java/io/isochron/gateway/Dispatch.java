@@ -293,6 +293,7 @@ final class Dispatch {
     transaction.beginsWriting();
     return blocking(
         () -> {
+          session.readFloor().awaitMinDelta(session.settings());
           T result = work.get();
           transaction.endsWriting();
           return result;

@@ -165,6 +165,9 @@ public final class Gateway implements AutoCloseable {
                 .formatted(startup.database(), settings.database()));
       }
       SessionState session = newSession(startup, user, client);
+      if (logins.areProven()) {
+        session.readFloor().noteProof();
+      }
       evictions.watch(client, session.login());
       cluster.connections().add(session, client);
       return new SqlSession(session, plans);

@@ -3,6 +3,7 @@ package io.isochron.gateway;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -29,6 +30,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -169,19 +171,25 @@ final class PreparedSql implements Prepared {
                 ? dispatch.writing(planning)
                 : dispatch.blocking(planning);
     CompiledPlan cached = plans.cached(plannable.source().text(), declared, zone);
-    if (cached == null || cached.pointRead() == null || session.definitions().mayBePending()) {
+    if (cached == null
+        || cached.pointRead() == null
+        || session.definitions().mayBePending()
+        || !session.readFloor().hasMinDelta(session.settings())) {
       return planAnew.get();
     }
     // Some drivers prepare every point read afresh. With the state at hand, checking one never
     // waits.
-    return session
-        .cancellation()
-        .race(session.cluster().freshIfQuick(session.settings()))
-        .thenCompose(
-            state ->
-                state.isPresent() && cached.holdsFor(snapshot.knowing(state.get()))
-                    ? completedFuture(prepared.apply(cached))
-                    : planAnew.get());
+    CatalogState unproven = session.readFloor().unproven(session.settings());
+    CompletableFuture<Optional<CatalogState>> atHand =
+        unproven != null
+                && cached.planned().resolved().keySet().stream().allMatch(it -> it.isLatest())
+            ? completedFuture(Optional.of(unproven))
+            : session.cancellation().race(session.cluster().freshIfQuick(session.settings()));
+    return atHand.thenCompose(
+        state ->
+            state.isPresent() && cached.holdsFor(snapshot.knowing(state.get()))
+                ? completedFuture(prepared.apply(cached))
+                : planAnew.get());
   }
 
   private static Snapshot snapshotFor(

@@ -139,6 +139,11 @@ final class LaggingCatalog implements Catalog {
   }
 
   @Override
+  public boolean hasHeardWithin(Duration span) {
+    return real.hasHeardWithin(span);
+  }
+
+  @Override
   public Signal changed() {
     return real.changed();
   }

@@ -30,7 +30,7 @@ final class RandomFaults {
   private RandomFaults() {}
 
   static void here(Run run) throws IOException, SQLException {
-    here(run, Traffic::all, Traffic.MINIMUMS);
+    here(run, Traffic::inBothReadModes, Traffic.MINIMUMS);
   }
 
   static void migrations(Run run) throws IOException, SQLException {
@@ -103,7 +103,7 @@ final class RandomFaults {
         new Patience(OUTAGE, () -> {}),
         Traffic.MINIMUMS,
         (trial, _) -> {
-          try (var _ = Traffic.all(trial, run.random)) {
+          try (var _ = Traffic.inBothReadModes(trial, run.random)) {
             for (int left = run.options.seconds; left > 0; left -= 5) {
               run.note("the newest delta seen is " + trial.newest());
               Patience.sleep(Duration.ofSeconds(Math.min(left, 5)));

@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +25,13 @@ import org.slf4j.LoggerFactory;
 public final class MemoryFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MemoryFile.class);
   private static final Cleaner CLEANER = Cleaner.create();
+
+  /**
+   * With {@code isochron.sharingNodes}, only the nodes that it lists share memory, and the others
+   * seem to be on machines of their own. That is only slower. Set it to test on one machine what a
+   * cluster of many does; see journal/one-message-a-probe.md.
+   */
+  private static final boolean MAY_SHARE = mayShare(System.getProperty("isochron.sharingNodes"));
 
   /** An open file of a process. Its random id tells it from any file on another machine. */
   public record Name(long process, int descriptor, UUID id) {
@@ -66,10 +75,16 @@ public final class MemoryFile implements AutoCloseable {
     descriptor = CLEANER.register(this, () -> Linux.close(name.descriptor));
   }
 
+  private static boolean mayShare(@Nullable String nodes) {
+    String self = System.getProperty("isochron.node", "");
+    return nodes == null
+        || Stream.of(nodes.split(",", -1)).anyMatch(it -> self.startsWith(it + "@"));
+  }
+
   /** Zeroed memory; empty where the system has none to share. */
   public static Optional<MemoryFile> create(long bytes) {
     UUID id = UUID.randomUUID();
-    int descriptor = Linux.IS_RUNNING ? Linux.createMemoryFile("isochron-" + id) : -1;
+    int descriptor = Linux.IS_RUNNING && MAY_SHARE ? Linux.createMemoryFile("isochron-" + id) : -1;
     if (descriptor < 0) {
       return Optional.empty();
     }

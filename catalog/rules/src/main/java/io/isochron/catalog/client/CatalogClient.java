@@ -249,6 +249,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   }
 
   @Override
+  public boolean hasHeardWithin(Duration span) {
+    return scheduler.nanoTime() - poller.heardAt() < span.toNanos();
+  }
+
+  @Override
   public Signal changed() {
     return follower.changed();
   }

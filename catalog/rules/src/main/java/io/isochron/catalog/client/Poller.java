@@ -42,6 +42,7 @@ final class Poller {
   /** 0 with no poll out of turn under way, and over 1 if another has been asked for since. */
   private final AtomicInteger hurries = new AtomicInteger();
 
+  private volatile long heardAt;
   private volatile Relays relays;
   private volatile Deadline distrust;
   private volatile Deadline nextInTurn;
@@ -62,6 +63,7 @@ final class Poller {
     this.self = self;
     relays = Relays.of(follower.state().nodes(), self);
     distrust = scheduler.deadline(Duration.ZERO);
+    heardAt = scheduler.nanoTime();
     nextInTurn = distrust;
     nextOutOfTurn = distrust;
   }
@@ -70,6 +72,11 @@ final class Poller {
     network.serve(CatalogMethods.RELAY, follower::relay);
     follower.whenAwaited(this::hurry);
     pollLeader(0);
+  }
+
+  /** When the last poll left that the leader answered, or that brought news from a relay. */
+  long heardAt() {
+    return heardAt;
   }
 
   /** Asks the leader at once, unless this node always does. */
@@ -116,9 +123,10 @@ final class Poller {
   }
 
   private void pollParent(String parent) {
+    long began = scheduler.nanoTime();
     Futures.when(
         network.call(parent, CatalogMethods.RELAY, follower.known(clusterId), POLL_TIMEOUT),
-        this::take,
+        news -> take(news, news.events().isEmpty() ? heardAt : began),
         _ -> {
           distrust = scheduler.deadline(DISTRUST);
           pollLeader(0);
@@ -129,30 +137,34 @@ final class Poller {
     if (follower.isStopped()) {
       return;
     }
+    long began = scheduler.nanoTime();
     nextInTurn = scheduler.deadline(relays.pace());
     Duration timeout =
         POLL_TIMEOUT.multipliedBy(1L << Math.clamp(failures - 2L, 0, MOST_DOUBLINGS));
     Futures.when(
         leader.call(CatalogMethods.FEED, follower.known(clusterId), timeout),
-        this::take,
+        news -> take(news, began),
         failure -> recover(failure, failures));
   }
 
-  private void take(News news) {
+  private void take(News news, long asOf) {
     Piece first = news.state();
     if (first != null) {
       Futures.when(
           scheduler.spawn(() -> download(first)),
           whole -> {
             follower.advance(whole);
+            heardAt = asOf;
             pollLeader(0);
           },
           failure -> recover(failure, 0));
     } else if (news.events().isEmpty() || follower.isStopped()) {
+      heardAt = asOf;
       // A parent with no news may be cut off, so only the leader's silence counts.
       pollLeader(0);
     } else {
       follower.advance(news.events());
+      heardAt = asOf;
       afterNews();
     }
   }

@@ -10,6 +10,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.gateway.session.Cluster;
+import io.isochron.gateway.session.ReadFloor;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.nodeapi.Peers;
@@ -22,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A read of one table that never blocks, and so can stay on the event loop.
  *
- * <p>Unless the latest delta is proven at once, it reads at the delta that the gateway already
- * knows while it asks the catalog for the latest, so that the two round trips overlap. It reads
- * again only if its shards turn out to have changed. Whatever is out of the ordinary, errors too,
- * is left to the general path.
+ * <p>Unless the latest delta is proven at once, or need not be, it reads at the delta that the
+ * gateway already knows while it asks the catalog for the latest, so that the two round trips
+ * overlap. It reads again only if its shards turn out to have changed. Whatever is out of the
+ * ordinary, errors too, is left to the general path.
  */
 abstract class EarlyRead<T> {
   /** What was read, and the statement's delta. */
@@ -61,16 +62,24 @@ abstract class EarlyRead<T> {
     if (session.advisoryLocks().holdsAny()) {
       return completedFuture(Optional.empty()); // No proof here shows that it still has them.
     }
-    CatalogState proven = hasOpenWrite() ? null : session.cluster().catalog().freshNow();
-    CompletableFuture<Optional<Found<T>>> found = proven == null ? aheadOfTheFeed() : at(proven);
+    Settings settings = session.settings();
+    if (!session.readFloor().hasMinDelta(settings)
+        || (fixedDelta != null && ReadFloor.isBelowMinDelta(settings, fixedDelta))) {
+      return completedFuture(Optional.empty());
+    }
+    CatalogState atHand = namedDelta.isEmpty() ? session.readFloor().unproven(settings) : null;
+    if (atHand == null && !hasOpenWrite()) {
+      atHand = session.cluster().catalog().freshNow();
+    }
+    CompletableFuture<Optional<Found<T>>> found = atHand == null ? aheadOfTheFeed() : at(atHand);
     return found.isDone() ? found : session.cancellation().race(found);
   }
 
-  private CompletableFuture<Optional<Found<T>>> at(CatalogState proven) {
-    Table table = tableIn(proven);
+  private CompletableFuture<Optional<Found<T>>> at(CatalogState state) {
+    Table table = tableIn(state);
     return table == null
         ? completedFuture(Optional.empty())
-        : found(Latest.of(proven), lookUp(table, tableDelta(proven)));
+        : found(Latest.of(state), lookUp(table, tableDelta(state)));
   }
 
   /** Commits to other tables give the statement its delta, but need not have been heard of. */

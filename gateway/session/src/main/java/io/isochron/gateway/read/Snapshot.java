@@ -27,6 +27,7 @@ import io.isochron.executor.plan.TableRef;
 import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.Identity;
+import io.isochron.gateway.session.ReadFloor;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.sql.Tables;
@@ -85,6 +86,14 @@ public final class Snapshot implements Tables {
   /** What {@link #catalog} is good for. */
   private Scope proven = Scope.EVERYTHING;
 
+  /**
+   * Whether that is so only by {@code read_mode}, and so only for rows whose delta is not named.
+   */
+  private boolean isUnproven;
+
+  /** Whether it has asked for a delta, a tag or a time, which no unproven state can settle. */
+  private boolean namesPast;
+
   private final Guesses guesses = new Guesses();
 
   /** By table, the floors that have risen while the statement ran. */
@@ -115,7 +124,9 @@ public final class Snapshot implements Tables {
 
   /** Before a reference is resolved. Another may yet need the latest state. */
   private void fetchFor(Reference reference) {
-    if (!reference.isLatest() || delta != null || namesPlainView(reference)) {
+    if (reference.isLatest() && takesUnproven()) {
+      need(Scope.TABLES);
+    } else if (!reference.isLatest() || delta != null || namesPlainView(reference)) {
       fetchForPast();
     } else {
       need(Scope.TABLES);
@@ -134,8 +145,26 @@ public final class Snapshot implements Tables {
     return view != null && !view.materialized();
   }
 
+  /** Whether the statement has a state that {@code read_mode} lets it use, or takes one now. */
+  private boolean takesUnproven() {
+    if (catalog == null && needed != Scope.EVERYTHING && !namesPast) {
+      session.readFloor().awaitMinDelta(settings);
+      CatalogState known = session.readFloor().unproven(settings);
+      if (known != null) {
+        var _ = take(new Catalog.Proven(known, Scope.TABLES));
+        isUnproven = true;
+      }
+    }
+    return isUnproven;
+  }
+
   void fetchForPast() {
+    namesPast = true;
+    if (isUnproven) {
+      use(null);
+    }
     if (catalog == null && needed == Scope.PAST_DELTAS) {
+      session.readFloor().awaitMinDelta(settings);
       Catalog.Proven found =
           session.cancellation().await(session.cluster().provenForPast(settings));
       // Without a majority it has all that any gateway knows. A proof for tables can miss a loss.
@@ -165,6 +194,7 @@ public final class Snapshot implements Tables {
   /** Goes on with a state that is good for everything, or with none so far. */
   private void use(@Nullable CatalogView latest) {
     catalog = latest;
+    isUnproven = false;
     proven = Scope.EVERYTHING;
   }
 
@@ -188,6 +218,9 @@ public final class Snapshot implements Tables {
   }
 
   private CatalogView catalog() {
+    if (catalog == null && !takesUnproven()) {
+      session.readFloor().awaitMinDelta(settings);
+    }
     // Only a fresh state shows that a session still has its advisory locks.
     if (catalog == null && needed == Scope.TABLES && !session.advisoryLocks().holdsAny()) {
       return take(session.cancellation().await(session.cluster().provenForTables(settings)));
@@ -296,7 +329,11 @@ public final class Snapshot implements Tables {
     if (delta == null) {
       delta = latestTables().lastDelta();
     }
-    requireCommitted(delta);
+    ReadFloor.requireMinDelta(settings, delta);
+    // A state that needs no proof has every delta that its connection has read at.
+    if (!takesUnproven()) {
+      requireCommitted(delta);
+    }
     return delta;
   }
 
@@ -344,7 +381,9 @@ public final class Snapshot implements Tables {
   @Override
   public Relation resolve(Reference reference) {
     if (reference.ofType()) {
-      fetchForPast();
+      if (!takesUnproven()) {
+        fetchForPast();
+      }
       String name =
           holder(reference) == null
               ? session.searchPath().find(state(), reference.name(), state().types()::containsKey)
@@ -769,8 +808,10 @@ public final class Snapshot implements Tables {
           case AS_OF_TIME -> deltaAt(arguments[0]);
           case CHANGES, EACH_CHANGE -> arguments[1];
         };
-    requireCommitted(last);
     boolean latest = period == TableRef.Period.CURRENT || period == TableRef.Period.HISTORY;
+    if (!latest) {
+      requireCommitted(last);
+    }
     Table table =
         truncated(latest && readsAltered(name) ? altered(name, last) : stored(name, last));
     long first =

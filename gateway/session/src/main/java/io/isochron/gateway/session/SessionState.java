@@ -48,6 +48,7 @@ public final class SessionState {
   private final Function<Table, WholeRows> rowRules;
   private final SessionSettings settings;
   private final Watchdog watchdog;
+  private final ReadFloor readFloor;
   private @Nullable Transaction transaction;
   private @Nullable Long lastReadDelta;
   private @Nullable Long lastCommitDelta;
@@ -94,6 +95,7 @@ public final class SessionState {
             tag -> definitions().over(cluster.catalog().state()).taggedDelta(tag),
             this::hasFixedMode);
     watchdog = new Watchdog(cluster, client);
+    readFloor = new ReadFloor(this, cluster.catalog());
     definitions = new OwnDefinitions(this);
     showRole(cluster.catalog().state());
   }
@@ -241,6 +243,10 @@ public final class SessionState {
     return settings;
   }
 
+  public ReadFloor readFloor() {
+    return readFloor;
+  }
+
   public Watchdog watchdog() {
     return watchdog;
   }
@@ -332,7 +338,9 @@ public final class SessionState {
   /** The same for one that began under some settings, and may have outlived them. */
   public void noteRead(long delta, Settings its) {
     lastReadDelta = delta;
+    readFloor.noteSeen(delta);
     if (its.delta() == null) {
+      readFloor.noteProof(); // Without one, it would have had no delta to read at.
       transaction().readAt(delta);
     }
   }
@@ -367,6 +375,7 @@ public final class SessionState {
 
   public void noteCommit(long delta) {
     lastCommitDelta = delta;
+    readFloor.noteSeen(delta);
     repeats.noteSpent();
   }
 

@@ -39,14 +39,19 @@ final class SettingValues {
   }
 
   static UnaryOperator<String> numberOr(String word) {
-    return value -> {
-      if (value.equalsIgnoreCase(word)) {
-        return word;
-      } else if (!value.matches("\\d{1,18}")) {
-        throw invalid(value, "a whole number or '" + word + "'");
-      }
-      return Long.toString(Long.parseLong(value));
-    };
+    return value ->
+        value.equalsIgnoreCase(word) ? word : number(value, "a whole number or '" + word + "'");
+  }
+
+  static String wholeNumber(String value) {
+    return number(value, "a whole number");
+  }
+
+  private static String number(String value, String expected) {
+    if (!value.matches("\\d{1,18}")) {
+      throw invalid(value, expected);
+    }
+    return Long.toString(Long.parseLong(value));
   }
 
   static UnaryOperator<String> only(String spellings, String meaning) {
@@ -67,12 +72,14 @@ final class SettingValues {
     };
   }
 
-  static String refusedOrVisible(String value) {
-    String lower = value.toLowerCase(Locale.ROOT);
-    if (!lower.equals("refused") && !lower.equals("visible")) {
-      throw invalid(value, "refused or visible");
-    }
-    return lower;
+  static UnaryOperator<String> either(String one, String other) {
+    return value -> {
+      String lower = value.toLowerCase(Locale.ROOT);
+      if (!lower.equals(one) && !lower.equals(other)) {
+        throw invalid(value, one + " or " + other);
+      }
+      return lower;
+    };
   }
 
   static String isolation(String value) {

@@ -26,6 +26,8 @@ public final class Settings {
   private final Map<String, String> reported = new TreeMap<>();
   private final @Nullable Long delta;
   private final @Nullable Long write;
+  private final long minDelta;
+  private final boolean isMonotonic;
   private final ReadOptions readOptions;
   private final Duration statementTimeout;
   private final Duration idleTimeout;
@@ -41,6 +43,8 @@ public final class Settings {
     Setting.REPORTED.forEach(setting -> reported.put(setting.sqlName(), get(setting)));
     delta = number(Setting.DELTA);
     write = number(Setting.WRITE);
+    minDelta = Long.parseLong(get(Setting.MIN_DELTA));
+    isMonotonic = ifSet(Setting.READ_MODE) != null;
     role = ifSet(Setting.ROLE);
     isInHotStandby = ifSet(Setting.IN_HOT_STANDBY) != null;
     readOptions = new ReadOptions(ifSet(Setting.ENGINE), span(Setting.MAX_WAIT));
@@ -134,6 +138,16 @@ public final class Settings {
   /** The delta that reads use, or null for the latest. */
   public @Nullable Long delta() {
     return delta;
+  }
+
+  /** No read that names no delta is older than this. */
+  public long minDelta() {
+    return minDelta;
+  }
+
+  /** Whether a read need only be as new as what its connection knows of. */
+  public boolean isMonotonic() {
+    return isMonotonic;
   }
 
   /** The write that this connection has joined, or null. */

@@ -8,6 +8,7 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Tells who a client is. Thread-safe. */
 public final class Logins {
@@ -22,6 +23,12 @@ public final class Logins {
   /** The same on every gateway, so that comparing their salts does not show who exists. */
   private final String decoySecret;
 
+  /** Logins are numbered as they begin. */
+  private final AtomicLong begun = new AtomicLong();
+
+  private final AtomicLong lastProven = new AtomicLong();
+  private final AtomicLong lastUnproven = new AtomicLong();
+
   public Logins(Catalog catalog, String adminPassword) {
     this.catalog = catalog;
     decoySecret = catalog.state().clusterId() + adminPassword;
@@ -31,9 +38,35 @@ public final class Logins {
 
   /** A user's latest verifier, or a decoy. Only the administrator's needs no catalog. */
   public CompletableFuture<ScramVerifier> verifier(String user) {
-    return user.equals(User.ADMIN)
-        ? catalog.freshIfQuick(DEFAULTS_WAIT).handle((_, _) -> admin)
-        : catalog.provenForPast(CATALOG_WAIT).thenApply(it -> verifier(it.state(), user));
+    long login = begun.incrementAndGet();
+    if (user.equals(User.ADMIN)) {
+      return catalog
+          .freshIfQuick(DEFAULTS_WAIT)
+          .handle(
+              (_, failure) -> {
+                note(login, failure == null);
+                return admin;
+              });
+    }
+    return catalog
+        .provenForPast(CATALOG_WAIT)
+        .thenApply(
+            it -> {
+              note(login, it.scope().includes(Catalog.Scope.TABLES));
+              return verifier(it.state(), user);
+            });
+  }
+
+  private void note(long login, boolean isProven) {
+    (isProven ? lastProven : lastUnproven).accumulateAndGet(login, Math::max);
+  }
+
+  /**
+   * Whether every login that has had its verifier has also proven the latest delta, or been
+   * followed by one that did.
+   */
+  public boolean areProven() {
+    return lastProven.get() > lastUnproven.get();
   }
 
   /** The user, unless the verifier that a client has met is no longer theirs. */

@@ -34,6 +34,11 @@ public record Reading(Trial trial, Connection connection, String engine) {
     return answer(table, query, NONE, "");
   }
 
+  /** Reads on a connection in monotonic mode, which has to know of a delta. */
+  Event.Read noOlderThan(long least, String table, Query query) throws SQLException {
+    return answer(table, query, NONE, "", least);
+  }
+
   /** Reads at a delta that the connection is set to. */
   void setTo(long delta, String table, Query query) throws SQLException {
     Sql.run(connection, "SET delta = " + delta);
@@ -86,6 +91,11 @@ public record Reading(Trial trial, Connection connection, String engine) {
   }
 
   Event.Read answer(String table, Query query, long asked, String asOf) throws SQLException {
+    return answer(table, query, asked, asOf, NONE);
+  }
+
+  private Event.Read answer(String table, Query query, long asked, String asOf, long least)
+      throws SQLException {
     List<String> lines = new ArrayList<>();
     long delta = NONE;
     long began = trial.history.now();
@@ -110,7 +120,7 @@ public record Reading(Trial trial, Connection connection, String engine) {
       }
       lines = List.of(checksum.line());
     }
-    var read = new Event.Read(table, query, engine, asked, span, delta, List.copyOf(lines));
+    var read = new Event.Read(table, query, engine, asked, span, delta, List.copyOf(lines), least);
     trial.history.add(read);
     trial.saw(delta);
     return read;

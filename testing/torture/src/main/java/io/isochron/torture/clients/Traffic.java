@@ -15,7 +15,7 @@ public final class Traffic implements AutoCloseable {
   private static final int WRITERS = 5;
   private static final int READERS = Reader.LOOKERS + 3;
 
-  /** The least that a history of {@link #all} must hold to count as a test. */
+  /** The least that a history of {@link #inBothReadModes} must hold to count as a test. */
   public static final Map<String, Integer> MINIMUMS = minimums();
 
   private final List<Client> clients = new ArrayList<>();
@@ -33,6 +33,13 @@ public final class Traffic implements AutoCloseable {
     IntStream.range(0, WRITERS).forEach(i -> traffic.start(new Writer(trial, random.split(), i)));
     traffic.start(new Archivist(trial, random.split()));
     traffic.start(new Designer(trial, random.split()));
+    return traffic;
+  }
+
+  /** The same, and a client whose reads need not be the latest. */
+  public static Traffic inBothReadModes(Trial trial, SplittableRandom random) {
+    Traffic traffic = all(trial, random);
+    traffic.start(new MonotonicReader(trial, random.split()));
     return traffic;
   }
 
@@ -65,6 +72,7 @@ public final class Traffic implements AutoCloseable {
     Map<String, Integer> least = new TreeMap<>();
     least.put("writes committed", 50);
     least.put("reads of the latest delta", 1000);
+    least.put("monotonic reads", 20);
     least.put("reads of a named delta", 50);
     Trial.ENGINES.forEach(engine -> least.put("reads on " + engine, 20));
     Stream.of("point", "range", "totals", "scan", "check", "versions", "changes")

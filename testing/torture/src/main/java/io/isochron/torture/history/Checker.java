@@ -173,10 +173,19 @@ public final class Checker {
   private void check(Event.Read read, long lastDelta) {
     verdict.count(read.query().getClass().getSimpleName().toLowerCase(Locale.ROOT) + " reads");
     verdict.count("reads on " + read.engine());
-    verdict.count(read.asked() == NONE ? "reads of the latest delta" : "reads of a named delta");
+    verdict.count(
+        read.isMonotonic()
+            ? "monotonic reads"
+            : read.asked() == NONE ? "reads of the latest delta" : "reads of a named delta");
     long oldest = read.query() instanceof Query.Changes changes ? changes.after() : read.delta();
     long newest = seen.before(read.span().began());
-    if (read.asked() == NONE && read.delta() < newest) {
+    if (read.isMonotonic()) {
+      if (read.delta() < read.least()) {
+        verdict.violate(Rule.NEVER_GOES_BACK, read + " is older than its connection knew of");
+      } else if (read.delta() < newest) {
+        verdict.count("monotonic reads behind the latest delta");
+      }
+    } else if (read.asked() == NONE && read.delta() < newest) {
       verdict.violate(
           Rule.LATEST_IS_FRESH, "delta %d had been seen before %s".formatted(newest, read));
     }
@@ -186,7 +195,8 @@ public final class Checker {
           "sys.deltas ends at %d, before %s".formatted(lastDelta, read));
     } else if (read.asked() != NONE && read.delta() != read.asked()) {
       verdict.violate(Rule.READ_IS_EXACT, read + " was answered at another delta");
-    } else if (oldest < floor(read.table()).acknowledged().before(read.span().began())) {
+    } else if (!read.isMonotonic()
+        && oldest < floor(read.table()).acknowledged().before(read.span().began())) {
       verdict.violate(Rule.RETENTION_IS_EXACT, "truncated history answered " + read);
     } else {
       List<String> expected = expected(read);

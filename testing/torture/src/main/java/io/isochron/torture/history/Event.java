@@ -52,6 +52,7 @@ public sealed interface Event {
    *
    * @param asked the delta that it named, or that its transaction had fixed
    * @param delta at which it says that it was answered
+   * @param least for a monotonic read, the newest delta that its connection had to know of
    */
   record Read(
       String table,
@@ -60,8 +61,25 @@ public sealed interface Event {
       long asked,
       Span span,
       long delta,
-      List<String> lines)
-      implements Event {}
+      List<String> lines,
+      long least)
+      implements Event {
+    /** One that is not monotonic. */
+    public Read(
+        String table,
+        Query query,
+        String engine,
+        long asked,
+        Span span,
+        long delta,
+        List<String> lines) {
+      this(table, query, engine, asked, span, delta, lines, NONE);
+    }
+
+    boolean isMonotonic() {
+      return least != NONE;
+    }
+  }
 
   /**
    * An error, or a lost connection. Clients name only deltas that they know to exist.

@@ -81,6 +81,14 @@ class CheckerTest {
   }
 
   @Test
+  void aMonotonicReadMayBeOldButNotOlderThanItsConnectionKnewOf() {
+    events.add(new Event.Read(T, KEY, "row", NONE, new Span(70, 72), 1, List.of(OLD), 1));
+    assertBreaks();
+    events.add(new Event.Read(T, KEY, "row", NONE, new Span(80, 82), 1, List.of(OLD), 2));
+    assertBreaks(Rule.NEVER_GOES_BACK);
+  }
+
+  @Test
   void theChecksumIsTheDocumentedOne() {
     Checksum sum =
         Checksum.EMPTY
