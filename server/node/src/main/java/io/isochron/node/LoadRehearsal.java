@@ -60,7 +60,7 @@ public final class LoadRehearsal {
 
   private static List<String> load(List<String> command, Path folder) throws IOException {
     List<String> load = new ArrayList<>(command);
-    load.addAll(List.of("load", "t", "--dir", folder.toString()));
+    load.addAll(List.of("load", "t", "--pack", "always", "--dir", folder.toString()));
     SplittableRandom random = new SplittableRandom(1);
     for (int file = 0; file < FILES; file++) {
       String csv = ScratchTable.COLUMNS + "\n" + ScratchTable.changes(ROWS_A_FILE, random);

@@ -46,10 +46,13 @@ public final class Login {
   public Login(ConnectionSettings settings) {
     properties = settings.jdbcProperties();
     database = settings.database();
+    if (properties.getProperty("sslmode", "").matches("require|verify-.*")) {
+      TlsWarmUp.start();
+    }
   }
 
   Messages perform(SocketChannel channel, Address gateway) throws IOException, SQLException {
-    Messages messages = new Messages(channel, secure(channel, gateway));
+    Messages messages = secure(channel, gateway);
     byte[] parameters =
         String.join(
                 "\0",
@@ -71,16 +74,16 @@ public final class Login {
     return messages;
   }
 
-  private Socket secure(SocketChannel channel, Address gateway) throws IOException, SQLException {
+  private Messages secure(SocketChannel channel, Address gateway) throws IOException, SQLException {
     Socket plain = channel.socket();
     SslMode mode = SslMode.of(properties);
     if (mode == SslMode.DISABLE) {
-      return plain;
+      return new Messages(channel);
     }
     plain.getOutputStream().write(ByteBuffer.allocate(8).putInt(8).putInt(TLS_REQUEST).array());
     int answer = plain.getInputStream().read();
     if (answer == 'N' && !mode.requireEncryption()) {
-      return plain;
+      return new Messages(channel);
     }
     if (answer != 'S') {
       throw new IOException(
@@ -88,15 +91,16 @@ public final class Login {
               ? "it offers no TLS, which PGSSLMODE asks for"
               : "it refused the connection");
     }
+    RecordBatches under = new RecordBatches(channel);
     SSLSocket tls =
         (SSLSocket)
-            new LibPQFactory(properties).createSocket(plain, gateway.host(), gateway.port(), true);
+            new LibPQFactory(properties).createSocket(under, gateway.host(), gateway.port(), true);
     tls.startHandshake();
     if (mode.verifyPeerName()
         && !PGjdbcHostnameVerifier.INSTANCE.verify(gateway.host(), tls.getSession())) {
       throw new IOException("its certificate is for another host");
     }
-    return tls;
+    return new Messages(channel, tls, under);
   }
 
   /** RFC 5802. Each side proves that it knows the password. */

@@ -10,11 +10,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
-import java.nio.channels.WritableByteChannel;
 import java.util.HashMap;
 import java.util.Map;
+import javax.net.ssl.SSLSocket;
 
 /** The messages on one socket. One thread at a time. */
 final class Messages {
@@ -23,17 +22,37 @@ final class Messages {
 
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
+  private interface Output {
+    void write(ByteBuffer header, ByteBuffer body) throws IOException;
+  }
+
   private final SocketChannel channel;
   private final DataInputStream in;
-  private final WritableByteChannel out;
+  private final Output out;
   private byte[] body = new byte[1024];
   private ByteBuffer content = ByteBuffer.allocate(0);
 
-  /** The socket is the channel's own, or TLS on top of that. */
-  Messages(SocketChannel channel, Socket socket) throws IOException {
+  /** Without TLS. */
+  Messages(SocketChannel channel) throws IOException {
+    this(
+        channel,
+        channel.socket(),
+        (header, body) -> {
+          // A header by itself would be a packet, and wake the gateway for nothing.
+          while (header.hasRemaining() || body.hasRemaining()) {
+            channel.write(new ByteBuffer[] {header, body});
+          }
+        });
+  }
+
+  Messages(SocketChannel channel, SSLSocket tls, RecordBatches under) throws IOException {
+    this(channel, tls, (header, body) -> under.send(tls.getOutputStream(), header, body));
+  }
+
+  private Messages(SocketChannel channel, Socket socket, Output out) throws IOException {
     this.channel = channel;
+    this.out = out;
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 64 << 10));
-    out = socket.equals(channel.socket()) ? channel : Channels.newChannel(socket.getOutputStream());
   }
 
   void send(char type, byte[] bytes) throws IOException {
@@ -42,13 +61,7 @@ final class Messages {
 
   /** Sends a large body from where it lies. */
   void send(char type, ByteBuffer bytes) throws IOException {
-    ByteBuffer header = header(type, bytes.remaining(), 0).flip();
-    if (out.equals(channel)) {
-      // A header by itself would be a packet, and wake the gateway for nothing.
-      channel.write(new ByteBuffer[] {header, bytes});
-    }
-    write(header);
-    write(bytes);
+    out.write(header(type, bytes.remaining(), 0).flip(), bytes);
   }
 
   private static ByteBuffer header(char type, int length, int room) {
@@ -56,9 +69,7 @@ final class Messages {
   }
 
   void write(ByteBuffer bytes) throws IOException {
-    while (bytes.hasRemaining()) {
-      out.write(bytes);
-    }
+    out.write(bytes, ByteBuffer.allocate(0));
   }
 
   boolean hasArrived() throws IOException {

@@ -29,6 +29,7 @@ import jdk.net.ExtendedSocketOptions;
  */
 public final class WireConnection implements AutoCloseable {
   private static final int LOGIN_MILLIS = 10_000;
+  private static final int FILLER_BYTES = 256 << 10;
 
   /** Takes bytes, which are valid only during the call. */
   public interface Sink {
@@ -241,8 +242,11 @@ public final class WireConnection implements AutoCloseable {
   }
 
   /** Sends bytes that the gateway ignores, as it does COPY data at other times, and awaits that. */
-  public void sendFiller(ByteBuffer filler) throws SQLException {
-    copy(filler);
+  public void sendFiller(int bytes) throws SQLException {
+    ByteBuffer filler = ByteBuffer.allocateDirect(Math.min(bytes, FILLER_BYTES));
+    for (int left = bytes; left > 0; left -= filler.capacity()) {
+      copy(filler.clear().limit(Math.min(left, filler.capacity())));
+    }
     send('S', "");
     answer();
   }

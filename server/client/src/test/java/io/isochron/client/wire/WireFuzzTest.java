@@ -80,8 +80,7 @@ class WireFuzzTest {
         try (SocketChannel near = SocketChannel.open(listener.getLocalAddress());
             SocketChannel far = listener.accept();
             WireConnection client =
-                new WireConnection(
-                    new Address("server", 1), near, new Messages(near, near.socket()))) {
+                new WireConnection(new Address("server", 1), near, new Messages(near))) {
           for (int i = 0; i < 4; i++) {
             far.write(ByteBuffer.wrap(anyAnswer()));
           }

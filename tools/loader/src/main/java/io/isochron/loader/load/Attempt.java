@@ -62,6 +62,7 @@ final class Attempt implements AutoCloseable {
             connections,
             turn,
             load.replace() ? senders : Math.min(2 * senders, inputs.mostPieces()),
+            senders,
             choice,
             notes);
   }

@@ -19,7 +19,11 @@ final class PackingChoice {
   /** A quarter of this is more than a shaped link lets through in one burst. */
   private static final int LARGEST_PROBE = 8 << 20;
 
-  private static final long LONGEST_PROBE_NANOS = 30_000_000;
+  /** The part of a load's time on a link just short of fast that may go to finding that out. */
+  private static final double PROBING_SHARE = 0.05;
+
+  private static final long LEAST_PROBING_NANOS = 30_000_000;
+  private static final long MOST_PROBING_NANOS = 500_000_000;
 
   private final Load.Packing wanted;
   private final long bytes;
@@ -43,19 +47,27 @@ final class PackingChoice {
     long time(int bytes) throws SQLException;
   }
 
-  /** Times a link to another machine, once, with ever more bytes until that takes a while. */
+  /**
+   * Times a link to another machine, once. One quick probe shows that it is fast. A slow one may
+   * have met cold code or a busy gateway, so probing goes on for as long as the load is worth.
+   */
   synchronized void measure(Link link) throws SQLException {
     if (wanted != Load.Packing.AUTO || bytes < LEAST_BYTES || isMeasured) {
       return;
     }
 
     isMeasured = true;
-    long nanos = 0;
+    long left =
+        Math.clamp(
+            (long) (PROBING_SHARE * bytes / FAST_BYTES_A_NANO),
+            LEAST_PROBING_NANOS,
+            MOST_PROBING_NANOS);
     for (int size = LARGEST_PROBE / 32;
-        size <= LARGEST_PROBE && nanos < LONGEST_PROBE_NANOS && !isFast;
-        size *= 2) {
-      nanos = link.time(size);
+        left > 0 && !isFast;
+        size = Math.min(2 * size, LARGEST_PROBE)) {
+      long nanos = link.time(size);
       isFast = size >= FAST_BYTES_A_NANO * nanos && size >= LARGEST_PROBE / 4;
+      left -= nanos;
     }
   }
 

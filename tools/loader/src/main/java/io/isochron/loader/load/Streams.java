@@ -7,7 +7,6 @@ import io.isochron.client.wire.ServerError;
 import io.isochron.client.wire.WireConnection;
 import io.isochron.client.wire.WorkerGroup;
 import io.isochron.loader.input.Piece;
-import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections that send a write's pieces, each as a numbered part. So they may be sent in any
@@ -53,12 +53,24 @@ final class Streams {
   /** Completes with nothing if there is to be no job. */
   private final CompletableFuture<Optional<Job>> job = new CompletableFuture<>();
 
+  private final CompletableFuture<@Nullable Void> underWay = new CompletableFuture<>();
+
   private final AtomicInteger taken = new AtomicInteger();
   private final Queue<WireConnection> opened = new ConcurrentLinkedQueue<>();
 
-  /** Begins to log in, while the write is still being opened. */
+  /**
+   * Begins to log in, while the write is still being opened.
+   *
+   * @param early how many do so. The others would only slow them, and wait until a piece is on its
+   *     way.
+   */
   Streams(
-      Connections connections, int turn, int count, PackingChoice choice, Consumer<String> notes) {
+      Connections connections,
+      int turn,
+      int count,
+      int early,
+      PackingChoice choice,
+      Consumer<String> notes) {
     this.choice = choice;
     this.connections = connections;
 
@@ -67,7 +79,22 @@ final class Streams {
     workers = new WorkerGroup(this::stop);
     for (int i = 0; i < count; i++) {
       int own = turn + i;
-      workers.start(() -> new Sender(own).run());
+      workers.start(i < early ? () -> sendEarly(own) : () -> sendLate(own));
+    }
+  }
+
+  private void sendEarly(int turn) throws SQLException {
+    try {
+      new Sender(turn).run();
+    } finally {
+      underWay.complete(null);
+    }
+  }
+
+  private void sendLate(int turn) throws SQLException {
+    underWay.join();
+    if (!workers.hasFailed() && job.join().isPresent()) {
+      new Sender(turn).run();
     }
   }
 
@@ -120,6 +147,7 @@ final class Streams {
       }
 
       Job given = job.join().orElse(null);
+      underWay.complete(null);
       while (given != null && !workers.hasFailed()) {
         int part = taken.getAndIncrement();
         if (part >= given.pieces.size()) {
@@ -130,9 +158,8 @@ final class Streams {
     }
 
     private long timeFiller(int bytes) throws SQLException {
-      ByteBuffer filler = ByteBuffer.allocateDirect(bytes);
       long began = System.nanoTime();
-      connection.sendFiller(filler);
+      connection.sendFiller(bytes);
       return System.nanoTime() - began;
     }
 

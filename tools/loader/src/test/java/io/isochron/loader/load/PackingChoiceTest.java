@@ -32,6 +32,13 @@ class PackingChoiceTest {
   }
 
   @Test
+  void aGatewayThatIsBusyForAMomentDoesNotMakeAFastLinkLookSlow() throws SQLException {
+    AtomicLong probes = new AtomicLong();
+    choice.measure(bytes -> bytes + (probes.incrementAndGet() <= 2 ? 50_000_000L : 0));
+    assertThat(choice.packsNext(false)).isFalse();
+  }
+
+  @Test
   void aLoadThatWaitsForTheWireKeepsPacking() {
     assertThat(choice.packsNext(false)).isTrue();
     choice.sent(true, 100, 1000, 800);
