@@ -31,8 +31,17 @@ a row in doubt refuses the restore.
 Pairing with today's rows cannot be certain: after `(main, 1)` is deleted and `(acme, 1)` inserted, the only candidate is the wrong one. The delta that made the key has every
 old row with both keys, so pairs are read there. That ended the ranking by likeness and age, and a deleted row now gets its own key back.
 
+## What an earlier restore drew
+
+Letting every row of an earlier restore's delta pass was wrong in two ways. The rest of that write could have put a value there, and a rebuild gave all rows a new `sys_from`.
+
+- Nothing stored tells a write's statements apart, and `rowCount` covers all its tables. So the write records a second event when it goes on to change the table, and its rows are then in doubt.
+  Refusing that change instead would forbid the usual way of mending a restore.
+- A row that the last rebuild wrote is compared by value with the rows at the last restore before it. Refusing here too was simpler, but would stop any table with a newer `DEFAULT now()` column.
+
+On folders written by format 4, a serial column and a later rebuild made a restore refuse that had worked. Only a serial or an identity has the default `DRAW`, so that counts as its record.
+
 ## What is left
 
-- A value that the transaction of an earlier restore wrote after it, in a column whose default is not constant, passes as that restore's.
-- Once a rebuild has rewritten the rows of an earlier restore, another draws for them again.
-- A table that got a serial column before format 5, and has been rebuilt since, cannot be restored past that column.
+- A restore that an earlier release made has no second event, so the rest of its write passes as its own.
+- A table that got another volatile column before format 5, and has been rebuilt since, cannot be restored past that column.

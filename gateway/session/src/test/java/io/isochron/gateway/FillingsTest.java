@@ -8,6 +8,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +43,57 @@ class FillingsTest extends GatewayTest {
             + more);
     one.run("UPDATE # SET x = 999 WHERE id = 2");
     restore();
+    restore();
+    assertThat(one.rows()).isEqualTo("1,a,10,null;2,b,20,1");
+  }
+
+  /** The second row will draw 1 in its newer column as it is restored. */
+  private void changeUnderSerialDefault() throws SQLException {
+    one.run(
+        "CREATE SEQUENCE #_q; ALTER TABLE # ADD x INT; ALTER TABLE # ALTER x SET DEFAULT nextval('#_q')");
+    one.run("UPDATE # SET x = 999 WHERE id = 2");
+  }
+
+  @Test
+  void whatARestoreDrewOutlivesRebuildsButALaterValueDoesNot() throws SQLException {
+    changeUnderSerialDefault();
+    restore();
+    for (String rebuild :
+        List.of("UPDATE # SET x = 7 WHERE id = 1;" + REBUILD, "ALTER TABLE # ALTER x TYPE TEXT")) {
+      one.run(rebuild);
+      restore();
+      restore();
+      assertThat(one.rows()).isEqualTo("1,a,10,2;2,b,20,1");
+    }
+    one.run("ALTER TABLE # ALTER x TYPE INT USING x::int + 1");
+    one.refuses(SqlState.NOT_SUPPORTED, "RESTORE TABLE # TO DELTA " + loaded);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE # SET x = 5; COMMIT",
+        "SAVEPOINT p; DELETE FROM #; ROLLBACK TO p; UPDATE # SET x = 5; COMMIT",
+        "ALTER TABLE # RENAME TO #_o; UPDATE #_o SET x = 5; COMMIT; ALTER TABLE #_o RENAME TO #",
+        "SELECT write_id(); UPSERT INTO # VALUES (1, 'a', 10, 5); COMMIT",
+        REBUILD + "; UPDATE # SET x = 5; COMMIT",
+        "UPDATE # SET x = 5; COMMIT;" + REBUILD
+      })
+  void aValueFromTheRestOfARestoresWriteIsNotTakenForOneThatItDrew(String rest)
+      throws SQLException {
+    changeUnderSerialDefault();
+    one.run("BEGIN; RESTORE TABLE # TO DELTA " + loaded + ";" + rest);
+    assertThat(
+            one.refuses(SqlState.NOT_SUPPORTED, "RESTORE TABLE # TO DELTA " + loaded).getMessage())
+        .contains("earlier restore");
+  }
+
+  @Test
+  void aChangeThatIsUndoneLeavesTheRestoreAlone() throws SQLException {
+    changeUnderSerialDefault();
+    one.run(
+        "BEGIN; RESTORE TABLE # TO DELTA %d; SAVEPOINT p; UPDATE # SET x = 5; ROLLBACK TO p; COMMIT"
+            .formatted(loaded));
     restore();
     assertThat(one.rows()).isEqualTo("1,a,10,null;2,b,20,1");
   }
@@ -164,6 +216,15 @@ class FillingsTest extends GatewayTest {
     one.run(more + "; UPDATE # SET y = 1 WHERE id = 2");
     restore();
     assertThat(one.rows()).isEqualTo("1,a,10,3,null;2,b,20,null,null");
+  }
+
+  @Test
+  void orIfItWasASerial() throws SQLException {
+    unrecorded("ALTER TABLE # ADD x SERIAL");
+    one.run(REBUILD);
+    String rows = one.rows();
+    restore();
+    assertThat(one.rows()).isEqualTo(rows);
   }
 
   @ParameterizedTest

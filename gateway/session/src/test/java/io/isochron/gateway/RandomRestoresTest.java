@@ -41,6 +41,7 @@ class RandomRestoresTest extends GatewayTest {
   private final StringBuilder story = new StringBuilder();
   private final NavigableMap<Long, Version> versions = new TreeMap<>();
   private final List<Restore> restores = new ArrayList<>();
+  private final List<Long> rebuilds = new ArrayList<>();
   private Map<Integer, Field> fields = new TreeMap<>();
   private Set<Integer> key = Set.of();
   private int counter;
@@ -157,6 +158,9 @@ class RandomRestoresTest extends GatewayTest {
     }
     note();
     boolean isRebuilt = !generation().equals(generation);
+    if (isRebuilt) {
+      rebuilds.add(versions.lastKey());
+    }
     boolean converts =
         fields.keySet().stream()
             .anyMatch(
@@ -171,7 +175,7 @@ class RandomRestoresTest extends GatewayTest {
         && random.nextInt(4) == 0) {
       check(
           "REVERT DELTA " + versions.lastKey(),
-          new RestoreModel(versions, before, List.of(), Set.of()),
+          new RestoreModel(versions, before, List.of(), Set.of(), List.of(), List.of()),
           false);
     }
   }
@@ -286,7 +290,10 @@ class RandomRestoresTest extends GatewayTest {
     for (Restore earlier : restores) {
       redrawn.addAll(earlier.to() == delta ? read("sys_from = " + earlier.at()) : List.of());
     }
-    if (check(sql, new RestoreModel(versions, delta, restores, redrawn), lastSwap > delta)) {
+    List<Map<Integer, String>> rebuilt =
+        rebuilds.isEmpty() ? List.of() : read("sys_from = " + rebuilds.getLast());
+    RestoreModel model = new RestoreModel(versions, delta, restores, redrawn, rebuilds, rebuilt);
+    if (check(sql, model, lastSwap > delta)) {
       restores.add(new Restore(versions.lastKey(), delta));
       if (random.nextBoolean()) {
         List<Map<Integer, String>> rows = now().rows();

@@ -47,16 +47,26 @@ final class RestoreModel {
   private final Set<Integer> shared;
   private final List<Long> earlier;
   private final Set<Map<Integer, String>> redrawn;
+  private final List<Long> rebuilds;
+  private final List<Map<Integer, String>> rebuilt;
   private final List<Map<Integer, String>> rows = new ArrayList<>();
   private final Set<String> errors = new TreeSet<>();
 
-  /** The redrawn rows are those that earlier restores to the delta wrote, and nothing since. */
+  /**
+   * @param redrawn the rows that earlier restores to the delta wrote, and nothing since
+   * @param rebuilds the deltas that rebuilt the table
+   * @param rebuilt the rows that the last of those wrote, and nothing since
+   */
   RestoreModel(
       NavigableMap<Long, Version> versions,
       long delta,
       List<Restore> restores,
-      Set<Map<Integer, String>> redrawn) {
+      Set<Map<Integer, String>> redrawn,
+      List<Long> rebuilds,
+      List<Map<Integer, String>> rebuilt) {
     this.versions = versions;
+    this.rebuilds = rebuilds;
+    this.rebuilt = rebuilt;
     this.redrawn = redrawn;
     then = requireNonNull(versions.get(delta));
     now = versions.lastEntry().getValue();
@@ -67,6 +77,17 @@ final class RestoreModel {
       errors.add("0A000");
     }
     List<Map<Integer, String>> wanted = then.rows.stream().map(it -> only(it, shared)).toList();
+    for (Map<Integer, String> row : rebuilt) {
+      List<Integer> unsettled =
+          row.keySet().stream()
+              .filter(it -> !shared.contains(it) && !now.key.contains(it) && !isSettled(row, it))
+              .toList();
+      if (wanted.contains(only(row, shared))
+          && !unsettled.isEmpty()
+          && unsettled.stream().allMatch(this::mayBeConverted)) {
+        errors.add("0A000");
+      }
+    }
     if (!shared.containsAll(now.key)) {
       addKeys(wanted);
     }
@@ -152,7 +173,46 @@ final class RestoreModel {
     return field.first.equals(DRAWN)
         || field.first.equals(row.get(id))
         || field.byDefault.equals(row.get(id))
-        || field.byDefault.equals(DRAWN) && redrawn.contains(row);
+        || field.byDefault.equals(DRAWN) && redrawn.contains(row)
+        || rebuilt.contains(row) && isCarried(id) && isAsRestored(row);
+  }
+
+  /** The last restore to the delta before the last rebuild, or 0. */
+  private long restoredBeforeRebuild() {
+    return earlier.stream()
+        .filter(it -> !rebuilds.isEmpty() && it < rebuilds.getLast())
+        .reduce(0L, Math::max);
+  }
+
+  private boolean isCarried(int id) {
+    return !now.key.contains(id)
+        && !now.field(id).first.equals(DRAWN)
+        && now.field(id).byDefault.equals(DRAWN)
+        && madeAt(id) < restoredBeforeRebuild();
+  }
+
+  private boolean mayBeConverted(int id) {
+    long restored = restoredBeforeRebuild();
+    return now.field(id).byDefault.equals(DRAWN)
+        && restored != 0
+        && madeAt(id) > restored
+        && rebuilds.contains(madeAt(id));
+  }
+
+  /** The delta that added a column, or last converted it. */
+  private long madeAt(int id) {
+    return versions.entrySet().stream()
+        .filter(it -> it.getValue().fields.containsKey(id))
+        .filter(it -> it.getValue().field(id).conversions == now.field(id).conversions)
+        .findFirst()
+        .orElseThrow()
+        .getKey();
+  }
+
+  private boolean isAsRestored(Map<Integer, String> row) {
+    Set<Integer> ids = new TreeSet<>(row.keySet());
+    ids.removeIf(it -> !shared.contains(it) && !isCarried(it));
+    return find(requireNonNull(versions.get(restoredBeforeRebuild())).rows, row, ids) != null;
   }
 
   private static @Nullable Map<Integer, String> find(

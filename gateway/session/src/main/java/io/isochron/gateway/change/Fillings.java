@@ -8,6 +8,7 @@ import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.Filling;
 import io.isochron.core.schema.Schema;
 import io.isochron.executor.plan.Expr;
@@ -67,7 +68,8 @@ final class Fillings {
 
   /**
    * How one of today's columns was filled, if that is certain. One from before format 5 has no
-   * record, but a backfill shows its value, and a delta that wrote no row can only have left NULL.
+   * record, but a backfill shows its value, a serial was drawn, and a delta that wrote no row can
+   * only have left NULL.
    */
   static Optional<Filling> find(SessionState session, LogicalTable whole, Column column) {
     Filling filling = whole.latest().schema().fillings().get(column.id());
@@ -84,9 +86,25 @@ final class Fillings {
       }
       before = now;
     }
+    if (filling == null && wasSerial(whole, column)) {
+      return Optional.of(Filling.DRAWN);
+    }
     return filling == null && wroteNoRow(session, addedAt(whole, column))
         ? Optional.of(new Filling(Filling.Kind.SAME, null))
         : Optional.ofNullable(filling);
+  }
+
+  /** Only a serial or an identity has such a default. A rebuild may have converted another. */
+  private static boolean wasSerial(LogicalTable whole, Column column) {
+    Table.Columns first = firstWith(whole, column);
+    ComputedDefault computed =
+        first
+            .schema()
+            .defaults()
+            .get(OldRows.counterpart(column, first.schema()).orElseThrow().id());
+    return computed != null
+        && computed.expression().text().equals(SequenceDefinitions.DRAW)
+        && !whole.wasRebuiltBy(first.since());
   }
 
   private static @Nullable Filling backfilled(Table generation, Column column) {
@@ -112,11 +130,14 @@ final class Fillings {
 
   /** The delta that added one of today's columns. */
   static long addedAt(LogicalTable whole, Column column) {
+    return firstWith(whole, column).since();
+  }
+
+  private static Table.Columns firstWith(LogicalTable whole, Column column) {
     return whole.generations().stream()
         .flatMap(it -> it.schemas().stream())
         .filter(it -> it.schema().columnInPlace(ColumnIds.nth(column.id())).isPresent())
         .findFirst()
-        .orElseThrow()
-        .since();
+        .orElseThrow();
   }
 }

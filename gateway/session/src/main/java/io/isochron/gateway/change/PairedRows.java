@@ -141,7 +141,10 @@ final class PairedRows {
             .getLast()
             .createdAt();
     return Stream.concat(
-            earlier.get().reversed().stream().filter(it -> it > keyedAt), Stream.of(keyedAt))
+            earlier.get().reversed().stream()
+                .map(EarlierRestores.Restore::delta)
+                .filter(it -> it > keyedAt),
+            Stream.of(keyedAt))
         .map(it -> new OldRows(whole, it))
         .filter(it -> it.generation().history().isReadable(it.delta()))
         .findFirst()

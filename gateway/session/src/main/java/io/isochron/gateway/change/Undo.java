@@ -120,6 +120,10 @@ public final class Undo {
               ? undo.stage(table, delta, Long.MAX_VALUE, earlier)
               : undo.stageAcross(old, earlier);
       undo.finish(EarlierRestores.event(table.name(), delta));
+      if (table.schema().columns().stream()
+          .anyMatch(it -> OldRows.counterpart(it, old.schema()).isEmpty())) {
+        session.transaction().overlay().owe(table.id(), EarlierRestores.sequel(table.name()));
+      }
       return new Result.Completed("RESTORE " + rows);
     }
   }
@@ -224,7 +228,8 @@ public final class Undo {
   /**
    * Undoes a table's deltas after one and up to another, and returns how many rows that changes.
    */
-  private long stage(Table table, long after, long through, Supplier<List<Long>> earlier) {
+  private long stage(
+      Table table, long after, long through, Supplier<List<EarlierRestores.Restore>> earlier) {
     return write(table, writer -> stage(writer, after, through, earlier));
   }
 
@@ -256,7 +261,11 @@ public final class Undo {
         });
   }
 
-  private void stage(TableWriter writer, long after, long through, Supplier<List<Long>> earlier) {
+  private void stage(
+      TableWriter writer,
+      long after,
+      long through,
+      Supplier<List<EarlierRestores.Restore>> earlier) {
     TableAccess history = writer.since(after);
     Schema then = history.table().schemaAt(after);
     requireNoneReplaced(history.table(), then, after);

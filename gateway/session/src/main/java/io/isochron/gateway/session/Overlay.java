@@ -2,6 +2,7 @@ package io.isochron.gateway.session;
 
 import static io.isochron.core.error.Invariants.invariant;
 
+import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.StagedRows;
 import io.isochron.core.batch.Batch;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +82,9 @@ public final class Overlay {
 
   private final Set<Integer> changed = ConcurrentHashMap.newKeySet();
 
+  /** By table, the event that its next change is to record. */
+  private final Map<Integer, AuditEvent> owed = new TreeMap<>();
+
   /** What undoes each step since the oldest savepoint; null if there is no savepoint. */
   private @Nullable List<Runnable> undo;
 
@@ -94,6 +99,26 @@ public final class Overlay {
   /** Begins a statement's changes to a table. It sees them no more than in PostgreSQL. */
   public Layer begin(int table) {
     return new Layer(table);
+  }
+
+  /** Has an event recorded if the write goes on to change a table, or is shared. */
+  public synchronized void owe(int table, AuditEvent event) {
+    if (owed.putIfAbsent(table, event) == null) {
+      onRewind(() -> owed.remove(table));
+    }
+  }
+
+  /** Hands over the events that are owed for some tables. */
+  synchronized List<AuditEvent> takeOwed(IntPredicate isWanted) {
+    List<AuditEvent> due = new ArrayList<>();
+    for (int table : List.copyOf(owed.keySet())) {
+      AuditEvent event = isWanted.test(table) ? owed.remove(table) : null;
+      if (event != null) {
+        due.add(event);
+        onRewind(() -> owed.put(table, event));
+      }
+    }
+    return due;
   }
 
   /** Gives the rows so far the default of a column that has just been added to their table. */

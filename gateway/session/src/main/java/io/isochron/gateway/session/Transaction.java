@@ -647,6 +647,7 @@ public final class Transaction {
       return unlocked.stream();
     }
     if (!joins(settings)) {
+      overlay().takeOwed(it -> it == table).forEach(it -> describe(it, settings));
       return claim(List.of(table), false, settings).stream(table);
     }
     try {
@@ -706,6 +707,7 @@ public final class Transaction {
       throw SqlState.NO_ACTIVE_TRANSACTION.error(
           "write_id() needs an open transaction; BEGIN first");
     }
+    overlay().takeOwed(_ -> true).forEach(it -> describe(it, settings));
     overlay().share();
     Write shared = claim(List.of(), true, settings);
     lastShared = shared;
