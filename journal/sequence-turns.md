@@ -14,6 +14,6 @@ A join, a window or a kept `WITH` query reads its input ahead, and how far depen
 
 The same list fixes what a literal name means, so a cursor keeps its sequence across `SET search_path` and a rename. A prepared statement follows the path at each run, as PostgreSQL's does. A portal looks its names up at Execute, so one that another statement overtakes notes them first, and is refused if they change (`BoundNames`). Noting them at every Bind would cost each point read.
 
-`lag`, `lead`, `first_value`, `last_value` and `nth_value` compute a volatile argument for each row that asks. They are planned as that argument over the function of each column in it.
+`lag`, `lead`, `first_value`, `last_value` and `nth_value` compute a volatile argument for each row that asks. They are planned as that argument over the function of each column in it, right above the window: in the select list it drew in the order of the final sort, and only where a `CASE` or a `LIMIT` let it.
 
 `CurrentNumberAgreementTest` compares about 70 statements with PostgreSQL, with either function. The cost to other statements is one more walk of each new plan, and was not measured.

@@ -69,6 +69,17 @@ class CurrentNumberAgreementTest extends GatewayTest {
       SELECT a, first_value(@) OVER (PARTITION BY b ORDER BY a) FROM #r
       SELECT a, last_value(@ + a) OVER (ORDER BY a), nth_value(nextval('#u'), 2) OVER (ORDER BY a) FROM #r
       SELECT b, lag(@ + sum(a) + b) OVER (ORDER BY b) FROM #r GROUP BY b
+      SELECT a, lag(@) OVER (ORDER BY a) FROM #r ORDER BY a DESC
+      SELECT a, lag(@) OVER (ORDER BY a) FROM #r ORDER BY a DESC LIMIT 2
+      SELECT a, lag(@) OVER (ORDER BY a DESC), row_number() OVER (ORDER BY b, a) FROM #r ORDER BY a
+      SELECT a, CASE WHEN b = 0 THEN lag(@) OVER (ORDER BY a) END FROM #r ORDER BY a
+      SELECT a, lag(a, (@ % 2)::int) OVER (ORDER BY a) FROM #r ORDER BY a
+      SELECT DISTINCT lag(@) OVER (ORDER BY a) FROM #r ORDER BY lag(@) OVER (ORDER BY a) DESC
+      SELECT @, (SELECT ?)
+      SELECT @, ARRAY(SELECT ? FROM generate_series(1, 2))::text FROM #r
+      SELECT @, (SELECT ? + a) FROM #r WHERE a = 1
+      SELECT @, ? FROM #r UNION SELECT @, ? FROM #r ORDER BY 1
+      WITH RECURSIVE w (i, n, c) AS (SELECT 1, @, ? UNION ALL SELECT i + 1, @, ? FROM w WHERE i < 3) SELECT * FROM w
       INSERT INTO #t (v) SELECT ? FROM generate_series(1, 3)
       INSERT INTO #t (w) SELECT ? FROM generate_series(1, 3)
       INSERT INTO #t (w) SELECT ? FROM generate_series(1, 3) RETURNING id, w, ?

@@ -38,7 +38,11 @@ public final class SequenceCalls {
     int side = plan instanceof Plan.Window ? ++places : outerSide;
     PlanParts parts = PlanParts.of(plan);
     parts.exprs().forEach(it -> visit(it, stage, side));
-    parts.inputs().forEach(it -> visit(it, stage, readsAhead(plan) ? ++places : side));
+    int sideOfAll = readsAhead(plan) ? ++places : side;
+    parts
+        .inputs()
+        .forEach(
+            it -> visit(it, stage, readsAhead(plan) && !readsInTurn(plan) ? ++places : sideOfAll));
   }
 
   private static boolean readsAhead(Plan plan) {
@@ -47,6 +51,12 @@ public final class SequenceCalls {
       case Plan.SetOperation it -> it.operator() != Plan.SetOperator.UNION || !it.all();
       default -> false;
     };
+  }
+
+  /** Whether it finishes each input before it begins the next. */
+  private static boolean readsInTurn(Plan plan) {
+    return plan instanceof Plan.Recursive
+        || plan instanceof Plan.SetOperation it && it.operator() == Plan.SetOperator.UNION;
   }
 
   private void visit(Expr expr, int stage, int side) {

@@ -16,6 +16,7 @@ import io.isochron.sql.logical.Definition;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Nodes;
 import io.isochron.sql.logical.Relation;
+import io.isochron.sql.logical.Volatility;
 import io.isochron.sql.logical.Workspace;
 import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayList;
@@ -103,6 +104,7 @@ final class SelectBinder {
                         ? grouping.asKey(groupedBy.get(i))
                         : items.get(i).binder().apply(binder))
             .toList();
+    windows.endSelectList();
     Node node = Node.filter(from.node(), where());
     List<Expr> having =
         new ExprBinder(queries, scope, "HAVING", grouping, null).conjuncts(select.getHaving());
@@ -144,14 +146,16 @@ final class SelectBinder {
       return distinct(rows, keys, order);
     }
     // Subqueries may become joins, which keep no order, so they go below the sort. A volatile
-    // value is computed in the sorted order, unless it is what is sorted by.
+    // value is computed in the sorted order, unless it is what is sorted by. With no sort, a
+    // subquery keeps its turn after a call that draws, whose number it may read.
+    boolean takeTurns = keys.isEmpty() && Volatility.affects(rows.values());
     Relation computed =
         queries.workspace.materialize(
             rows,
             it ->
                 VolatileFunction.isCalledBy(it)
                     ? keys.stream().anyMatch(key -> key.value().equals(it))
-                    : Nodes.hasSubquery(it));
+                    : Nodes.hasSubquery(it) && !takeTurns);
     return sorted(computed, rows.values(), keys);
   }
 

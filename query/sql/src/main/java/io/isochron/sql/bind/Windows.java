@@ -14,6 +14,7 @@ import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.SortKey;
 import io.isochron.executor.plan.Types;
 import io.isochron.executor.plan.WindowCall;
+import io.isochron.sql.logical.Definition;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Nodes;
 import io.isochron.sql.logical.Volatility;
@@ -48,6 +49,11 @@ final class Windows {
   private final Map<String, SqlWindow> named = new HashMap<>();
   private final Map<Ordering, Map<WindowCall, Expr.Input>> calls = new LinkedHashMap<>();
 
+  /** The values that are computed from an ordering's calls, in its order. */
+  private final Map<Ordering, List<Definition<Expr>>> computed = new HashMap<>();
+
+  private boolean isPastSelectList;
+
   /** Takes the WINDOW clause. */
   Windows(QueryBinder queries, SqlNodeList declarations) {
     this.queries = queries;
@@ -80,9 +86,15 @@ final class Windows {
     queries.binding.parameters().learn(Nodes.operands(call).toList());
     return call instanceof WindowCall.Positional positional
             && OF_OTHER_ROWS.contains(name)
-            && Volatility.affects(positional.arguments())
+            && hasVolatileValue(positional.arguments())
         ? computedLast(ordering, positional)
         : column(ordering, call);
+  }
+
+  /** The second argument is an offset, which each row computes once in any case. */
+  private static boolean hasVolatileValue(List<Expr> arguments) {
+    return Volatility.affects(List.of(arguments.getFirst()))
+        || Volatility.affects(arguments.stream().skip(2).toList());
   }
 
   private Expr column(Ordering ordering, WindowCall call) {
@@ -100,7 +112,8 @@ final class Windows {
     List<Expr> offset = arguments.subList(1, Math.min(2, arguments.size()));
     if (Volatility.affects(offset)) {
       throw SqlState.NOT_SUPPORTED.error(
-          "a volatile function in the offset of %s() is not supported".formatted(call.name()));
+          "a volatile function in both the offset and a value of %s() is not supported"
+              .formatted(call.name()));
     }
     boolean hasDefault = arguments.size() == 3;
     BiFunction<Expr, List<Expr>, Expr> picked =
@@ -116,10 +129,24 @@ final class Windows {
         picked.apply(Expr.Literal.TRUE, hasDefault ? List.of(Expr.Literal.FALSE) : List.of());
     Expr value = ExprTrees.mapInputs(arguments.getFirst(), it -> picked.apply(it, List.of()));
     Expr none = new Expr.Literal(call.type(), null);
-    return hasDefault
-        ? new Expr.Case(
-            List.of(new Expr.IsNull(finds), finds), List.of(none, value), arguments.getLast())
-        : new Expr.Case(List.of(finds), List.of(value), none);
+    Expr whole =
+        hasDefault
+            ? new Expr.Case(
+                List.of(new Expr.IsNull(finds), finds), List.of(none, value), arguments.getLast())
+            : new Expr.Case(List.of(finds), List.of(value), none);
+    List<Definition<Expr>> all = computed.computeIfAbsent(ordering, _ -> new ArrayList<>());
+    List<Expr> earlier = all.stream().map(Definition::value).toList();
+    int alike = isPastSelectList ? earlier.indexOf(VolatileCalls.among(earlier, whole)) : -1;
+    if (alike >= 0) {
+      return all.get(alike).column();
+    }
+    all.add(queries.workspace.define(whole));
+    return all.getLast().column();
+  }
+
+  /** From now on, a volatile call stands for an earlier one that is written like it. */
+  void endSelectList() {
+    isPastSelectList = true;
   }
 
   /** The values by which the windows part and sort their rows. */
@@ -144,6 +171,7 @@ final class Windows {
         node = new Node.Sort(node, all);
       }
       node = new Node.Window(node, partition, order, Grouping.definitions(entry.getValue()));
+      node = Node.extend(node, computed.getOrDefault(ordering, List.of()));
     }
     return node;
   }
