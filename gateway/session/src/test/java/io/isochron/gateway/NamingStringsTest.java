@@ -26,6 +26,7 @@ class NamingStringsTest extends GatewayTest {
       CREATE SEQUENCE #x OWNED BY #b.a | ALTER SEQUENCE #x RENAME TO #y | SELECT 1 | ALTER TABLE #b DROP a
       ALTER TABLE #b ADD CONSTRAINT #y UNIQUE (a); ALTER INDEX #y RENAME TO #x | ALTER INDEX #x RENAME TO #y | SELECT 1 | ALTER TABLE #b DROP CONSTRAINT #y
       ALTER TABLE #b ADD CONSTRAINT #x PRIMARY KEY (k) | ALTER INDEX #x RENAME TO #y | SELECT 1 | ALTER TABLE #b DROP CONSTRAINT #y
+      CREATE VIEW #x AS SELECT a FROM #b | SELECT 1 | SELECT 1 | ALTER TABLE #b DROP a
       CREATE VIEW #x AS SELECT 1 | SELECT 1 | SELECT 1 | DROP VIEW #x
       """
           .lines()
@@ -43,6 +44,7 @@ class NamingStringsTest extends GatewayTest {
       DELETE FROM #t; INSERT INTO #t (i) VALUES (1) RETURNING d, e; TABLE #v; \
       INSERT INTO #t (i, c) VALUES (2, '#x'); INSERT INTO #t (i, c) VALUES (3, '#y'); \
       SELECT column_default FROM information_schema.columns WHERE table_name = '#t' AND column_name = 'd'; \
+      SELECT count(*) FROM pg_depend d, pg_class c WHERE refobjid = c.oid AND relname IN ('#x', '#y') AND deptype = 'n' AND classid IN (2604, 2606, 2618); \
       SELECT description FROM pg_description, pg_constraint c WHERE objoid = c.oid AND conname = '#c'""";
 
   @Test
@@ -80,6 +82,12 @@ class NamingStringsTest extends GatewayTest {
         CREATE TABLE #t (d INT CHECK (d < currval('#none'))); CREATE TABLE #t (d INT DEFAULT currval('#none')); \
         CREATE TABLE #t (d TEXT DEFAULT '#t'::regclass, e TEXT); ALTER TABLE #t RENAME TO #x; \
         ALTER TABLE #x ADD f TEXT DEFAULT concat('#x'::regclass, '!'); INSERT INTO #x (e) VALUES ('#x'::regclass) RETURNING *; DROP TABLE #x""");
+    scripts.add(
+        """
+        CREATE TABLE #t (a TEXT DEFAULT '#t_id_seq'::regclass, b INT DEFAULT currval('#t_id_seq'), id SERIAL); \
+        INSERT INTO #t (b) VALUES (0) RETURNING *; INSERT INTO #t (a) VALUES (to_regclass('#t')) RETURNING *; \
+        SELECT to_regclass('#t')::text, 'of ' || to_regclass('#t'), to_regclass('#none')::text, to_regtype('int4')::text, coalesce(to_regclass('#t')::oid, 0)::text ~ '^[0-9]+$'; \
+        SELECT coalesce(to_regclass('#none'), '#t'::regclass)::text, '' || CASE WHEN id = 1 THEN '#t'::regclass END FROM #t ORDER BY id""");
     SoftAssertions all = new SoftAssertions();
     try (PostgresServer server = new PostgresServer();
         Connection connection = server.connect()) {
@@ -142,8 +150,9 @@ class NamingStringsTest extends GatewayTest {
   }
 
   @Test
-  void aChoiceAmongRelationsIsNotSavedAsANumber() {
-    one.refuses(
-        SqlState.NOT_SUPPORTED, "CREATE TABLE #t (d TEXT DEFAULT coalesce(NULL, '#'::regclass))");
+  void aChoiceAmongRelationsIsNotSavedAsANumber() throws SQLException {
+    one.run("CREATE TABLE #t (d TEXT DEFAULT coalesce(NULL, '#'::regclass))");
+    assertThat(one.run("INSERT INTO #t DEFAULT VALUES RETURNING d")).isEqualTo(table);
+    one.refuses(SqlState.NOT_SUPPORTED, "SELECT 'of ' || coalesce(to_regclass('#'), 0)");
   }
 }

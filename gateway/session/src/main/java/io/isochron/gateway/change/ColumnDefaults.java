@@ -137,7 +137,7 @@ final class ColumnDefaults {
     } else if (given instanceof DefaultDefinition.Expression(Source source)
         && defined.computed() != null
         && RelationStrings.mayBeIn(source.text())) {
-      set(held, name, given); // It may name its own table, or the sequence of an earlier column.
+      set(held, name, given); // It may name its own table, or the sequence of another column.
     } else if (defined.computed() != null) {
       held.change(defined);
     }

@@ -35,6 +35,7 @@ import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -94,9 +95,15 @@ public final class Definitions {
       return new Result.Completed(tag);
     }
     HeldTable held = new HeldTable(session, name);
-    computed.forEach(
-        (given, defined) ->
-            ColumnDefaults.complete(held, given.name(), given.byDefault(), defined));
+    // A default may name the sequence of any serial column.
+    computed.entrySet().stream()
+        .sorted(
+            Comparator.comparing(
+                it -> !(it.getKey().byDefault() instanceof DefaultDefinition.Numbered)))
+        .forEachOrdered(
+            it ->
+                ColumnDefaults.complete(
+                    held, it.getKey().name(), it.getKey().byDefault(), it.getValue()));
     if (statement.key() != null && held.bareName().equals(statement.key().name())) {
       IndexDefinitions.requireFree(held.state(), name); // The table has taken it by now.
     }

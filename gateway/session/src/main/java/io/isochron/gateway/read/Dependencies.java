@@ -10,8 +10,13 @@ import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.Schema;
 import io.isochron.gateway.session.SessionState;
-import java.util.ArrayList;
+import io.isochron.sql.bind.StoredExpressions;
+import io.isochron.sql.lex.RelationStrings;
+import io.isochron.sql.lex.Token;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +43,7 @@ final class Dependencies {
 
   private final CatalogObjects objects;
   private final SessionState session;
-  private final List<List<@Nullable Object>> rows = new ArrayList<>();
+  private final Set<List<@Nullable Object>> rows = new LinkedHashSet<>();
 
   private Dependencies(CatalogObjects objects, SessionState session) {
     this.session = session;
@@ -111,6 +116,10 @@ final class Dependencies {
             .sequences()
             .values()
             .forEach(id -> add(self, Part.relation(CatalogObjects.sequenceOid(id)), "n"));
+        addNamed(
+            self,
+            StoredExpressions.namesIn(computed.expression()),
+            CatalogObjects.tableOid(table.id()));
       }
     }
   }
@@ -128,6 +137,10 @@ final class Dependencies {
     view.views().keySet().stream()
         .flatMap(name -> Stream.ofNullable(objects.state().views().get(name)))
         .forEach(read -> add(rule, Part.relation(CatalogObjects.viewOid(read.id())), "n"));
+    if (RelationStrings.mayBeIn(view.query())) {
+      addNamed(
+          rule, RelationStrings.in(ViewStrings.queryOf(view, objects.state())).all(), self.oid);
+    }
     for (int table : ViewContents.keysNeeded(view, session, objects.state())) {
       objects
           .constraints()
@@ -143,9 +156,22 @@ final class Dependencies {
     if (constraint.rule() instanceof Constraint.ForeignKey key) {
       key.parentColumns().forEach(id -> add(self, column(key.parent(), id), "n"));
       add(self, index, "n");
+    } else if (constraint.rule() instanceof Constraint.Check check) {
+      addNamed(
+          self,
+          StoredExpressions.namesIn(check.condition()),
+          CatalogObjects.tableOid(constraint.table().id()));
     } else if (index.oid != 0) {
       add(index, self, "i");
     }
+  }
+
+  /** For the relations that a definition's {@code regclass} strings name, other than its holder. */
+  private void addNamed(Part dependent, Collection<Token> strings, long holder) {
+    strings.stream()
+        .flatMap(it -> ViewStrings.nameIn(it.text()).flatMap(objects::find).stream())
+        .filter(it -> it.oid() != holder)
+        .forEach(it -> add(dependent, Part.relation(it.oid()), "n"));
   }
 
   private Part column(int table, int id) {

@@ -10,7 +10,6 @@ import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
-import io.isochron.executor.plan.Types;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.logical.Digits;
 import io.isochron.sql.logical.Relation;
@@ -249,10 +248,7 @@ final class ExprBinder {
     if (objectId != null) {
       return ObjectIds.cast(operand, objectId);
     }
-    Expr cast =
-        Exprs.cast(
-            Types.isText(type.kind()) ? ObjectIds.shown(operand, call.operand(0), syntax) : operand,
-            type);
+    Expr cast = Exprs.cast(ObjectIds.assigned(operand, call.operand(0), syntax, type), type);
     return type.kind() == DataType.Kind.DECIMAL ? Digits.declare(Constants.fold(cast)) : cast;
   }
 

@@ -1,6 +1,7 @@
 package io.isochron.sql.bind;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.function.Functions;
@@ -11,12 +12,16 @@ import io.isochron.executor.plan.Types;
 import io.isochron.sql.CatalogFunction;
 import io.isochron.sql.lex.TypeNames;
 import io.isochron.sql.syntax.Syntax;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlCase;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,24 +66,58 @@ final class ObjectIds {
         : new Expr.SessionCall(type + "out", List.of(value), DataType.TEXT);
   }
 
-  /** The value of a node that is assigned to a column of a type. */
-  static Expr assigned(Expr value, SqlNode node, Syntax syntax, DataType type) {
-    if (!Types.isText(type.kind())) {
+  /**
+   * The value of a node that becomes text. What {@code to_regclass} finds is a name there too, and
+   * so is a choice among such values.
+   */
+  static Expr asText(Expr value, SqlNode node, Syntax syntax) {
+    List<Optional<String>> types =
+        choices(node, syntax).map(it -> typeOf(it, syntax)).distinct().toList();
+    if (!value.type().equals(DataType.BIGINT)) {
       return value;
-    } else if (!ExprBinder.isCast(node) && mayGiveOne(value)) {
+    } else if (types.size() > 1) {
       throw syntax.unsupported("a choice among regclass values as text (cast each to text)", node);
     }
-    return shown(value, node, syntax);
+    return types
+        .getFirst()
+        .<Expr>map(type -> new Expr.SessionCall(type + "out", List.of(value), DataType.TEXT))
+        .orElse(value);
   }
 
-  private static boolean mayGiveOne(Expr value) {
-    return switch (value) {
-      case Expr.Case(_, List<Expr> results, Expr otherwise) ->
-          mayGiveOne(otherwise) || results.stream().anyMatch(ObjectIds::mayGiveOne);
-      case Expr.Coalesce(List<Expr> all) -> all.stream().anyMatch(ObjectIds::mayGiveOne);
-      case Expr.SessionCall call -> call.name().equals(CatalogFunction.REGCLASSIN.sqlName());
-      default -> false;
+  /** The nodes of which a CASE or a COALESCE gives one, or else the node itself. */
+  private static Stream<SqlNode> choices(SqlNode node, Syntax syntax) {
+    List<SqlNode> all = new ArrayList<>();
+    if (node instanceof SqlCase choice) {
+      all.addAll(choice.getThenOperands());
+      all.add(requireNonNull(choice.getElseOperand()));
+    } else if (functionOf(node).equals("coalesce")) {
+      all.addAll(((SqlCall) node).getOperandList());
+    }
+    all.removeIf(it -> isNull(it, syntax));
+    return all.isEmpty() ? Stream.of(node) : all.stream().flatMap(it -> choices(it, syntax));
+  }
+
+  private static boolean isNull(SqlNode node, Syntax syntax) {
+    Syntax.Slot slot = syntax.slot(node);
+    return slot == null ? SqlUtil.isNullLiteral(node, false) : slot.token().is("null");
+  }
+
+  private static Optional<String> typeOf(SqlNode node, Syntax syntax) {
+    return switch (functionOf(node)) {
+      case "to_regclass" -> Optional.of("regclass");
+      case "to_regtype" -> Optional.of("regtype");
+      default -> Optional.ofNullable(castOf(node, syntax)).filter(it -> !it.equals("regproc"));
     };
+  }
+
+  /** Empty unless the node calls one. */
+  private static String functionOf(SqlNode node) {
+    return node instanceof SqlCall call && CallBinder.isCall(call) ? CallBinder.name(call) : "";
+  }
+
+  /** The value of a node that is cast or assigned to a type. */
+  static Expr assigned(Expr value, SqlNode node, Syntax syntax, DataType type) {
+    return Types.isText(type.kind()) ? asText(value, node, syntax) : value;
   }
 
   /** The operands of a function or an operator, as names if it joins them into a text. */
@@ -86,7 +125,7 @@ final class ObjectIds {
       String function, List<Expr> values, List<SqlNode> nodes, Syntax syntax) {
     return JOINING.contains(function) && values.stream().noneMatch(it -> it.type().isArray())
         ? IntStream.range(0, values.size())
-            .mapToObj(i -> shown(values.get(i), nodes.get(i), syntax))
+            .mapToObj(i -> asText(values.get(i), nodes.get(i), syntax))
             .toList()
         : values;
   }
