@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A {@code regclass} string in a definition keeps its relation, as in a real PostgreSQL. */
 class NamingStringsTest extends GatewayTest {
@@ -147,6 +148,13 @@ class NamingStringsTest extends GatewayTest {
         one.run("ROLLBACK");
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "regclass is no type of its own", withExceptions = AssertionError.class)
+  void aRelationIsShownByItsNameWhereverItComesFrom() throws SQLException {
+    assertThat(one.run("SELECT to_regclass('#'), array_to_string(array_agg('#'::regclass), '')"))
+        .isEqualTo(table + "," + table);
   }
 
   @Test
