@@ -59,16 +59,32 @@ public final class Alterations {
    * @param last whether the transaction ends with this statement
    */
   public static Result run(SessionState session, Statement.AlterTable statement, boolean last) {
+    boolean namesDropped = truncatesUnderFreeName(session, statement);
     for (var rest = AlterationSteps.of(statement.alterations()).iterator(); rest.hasNext(); ) {
       AlterationSteps.Step next = rest.next();
       var _ =
-          session.definitions().run(() -> run(session, statement, next), last && !rest.hasNext());
+          session
+              .definitions()
+              .run(() -> run(session, statement, next, namesDropped), last && !rest.hasNext());
     }
     return new Result.Completed(TAG);
   }
 
+  /** One that was meant for a living table must not run again on its history, after a drop. */
+  private static boolean truncatesUnderFreeName(
+      SessionState session, Statement.AlterTable statement) {
+    if (statement.alterations().stream().noneMatch(Alteration.TruncateHistory.class::isInstance)) {
+      return false;
+    }
+    CatalogState state = session.catalogView().state();
+    return !state.hasRelation(session.searchPath().find(state, statement.table()));
+  }
+
   private static Result run(
-      SessionState session, Statement.AlterTable statement, AlterationSteps.Step step) {
+      SessionState session,
+      Statement.AlterTable statement,
+      AlterationSteps.Step step,
+      boolean namesDropped) {
     Alteration alteration = step.changes().getFirst();
     switch (alteration) {
       case Alteration.AddColumn _,
@@ -97,7 +113,9 @@ public final class Alterations {
             session, new Statement.RenameIndex(statement.table(), false, to));
       }
     }
-    if (alteration instanceof Alteration.TruncateHistory && !state.hasRelation(name)) {
+    if (alteration instanceof Alteration.TruncateHistory
+        && namesDropped
+        && !state.hasRelation(name)) {
       Table dropped = ReadRules.everNamed(state, name).reduce((_, later) -> later).orElse(null);
       if (dropped != null) {
         session.rights(state).require(Right.OWNER, dropped);
