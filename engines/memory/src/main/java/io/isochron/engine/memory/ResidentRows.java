@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ final class ResidentRows {
   /** Used by the thread that adds runs. */
   private long addedBytes;
 
+  /** What a merge may need beyond its estimate, as the last that failed showed. Under merging. */
+  private long shortfall;
+
   /** Has no rows, until it is given those that are current at a delta. */
   ResidentRows(Residents residents, long delta, Supplier<@Nullable Integer> firstWidth) {
     this.firstWidth = firstWidth;
@@ -58,7 +62,11 @@ final class ResidentRows {
   }
 
   long memoryBytes() {
-    return tree.runs().current().stream().mapToLong(run -> ((ResidentRun) run).memoryBytes()).sum();
+    return memoryBytes(tree.runs().current());
+  }
+
+  private static long memoryBytes(List<Run> runs) {
+    return runs.stream().mapToLong(run -> ((ResidentRun) run).memoryBytes()).sum();
   }
 
   /** Frees the rows, once their readers have finished. Any thread may call it. */
@@ -104,7 +112,7 @@ final class ResidentRows {
             handedOver = true;
             addedBytes += run.footer().bytes();
             tree.add(Runs.of(run));
-            tree.fold(_ -> true, inputs -> tryToBuild(out -> Merges.fold(inputs, out)));
+            tree.fold(_ -> true, inputs -> tryToBuild(out -> Merges.fold(inputs, out), _ -> {}));
           });
     }
 
@@ -131,25 +139,52 @@ final class ResidentRows {
       return false;
     }
     try {
-      return !tree.merge(runs -> policy.ofCurrent(runs.current(), 0), this::withoutGarbage)
+      return !tree.merge(
+              runs -> policy.ofCurrent(runs.current(), 0, this::hasRoomFor), this::withoutGarbage)
           .isEmpty();
     } finally {
       merging.unlock();
     }
   }
 
+  /** A merge frees its inputs only at its end, so one that runs out of room is wholly wasted. */
+  private boolean hasRoomFor(List<Run> inputs) {
+    return estimate(inputs) + Math.min(shortfall, memoryBytes(inputs))
+        <= residents.memory.freeBytes();
+  }
+
+  /** About the memory that a merge's output takes. Deletions stay in all but the oldest run. */
+  private long estimate(List<Run> inputs) {
+    long all = memoryBytes(inputs);
+    if (!beginsWithOldest(inputs)) {
+      return all;
+    }
+    ResidentRun oldest = (ResidentRun) inputs.getFirst();
+    double rowBytes = (double) oldest.memoryBytes() / oldest.footer().entries();
+    return Math.min(all, (long) (MergePolicy.currentRows(inputs) * rowBytes));
+  }
+
+  private boolean beginsWithOldest(List<Run> inputs) {
+    return tree.runs().current().indexOf(inputs.getFirst()) == 0;
+  }
+
   private @Nullable Runs withoutGarbage(List<Run> inputs) {
-    boolean oldest = tree.runs().current().indexOf(inputs.getFirst()) == 0;
-    Run merged = tryToBuild(out -> Merges.current(inputs, oldest, ColumnIds.CURRENT, out, _ -> {}));
+    boolean oldest = beginsWithOldest(inputs);
+    Run merged =
+        tryToBuild(
+            out -> Merges.current(inputs, oldest, ColumnIds.CURRENT, out, _ -> {}),
+            taken -> shortfall = Math.max(shortfall, taken + taken / 4 - estimate(inputs)));
     if (merged == null) {
       return null;
     }
+    shortfall = oldest ? 0 : shortfall;
     long forgotten = Math.max(wholeFrom, inputs.getLast().footer().maxFrom());
     wholeFrom = forgotten;
     return Runs.of(merged);
   }
 
-  private @Nullable Run tryToBuild(Consumer<Consumer<PackedRows>> content) {
+  /** Null if there is no room, and then {@code failed} is told how much it had taken. */
+  private @Nullable Run tryToBuild(Consumer<Consumer<PackedRows>> content, LongConsumer failed) {
     Blocks bytes = new Blocks(residents.memory, () -> false);
     ResidentRun.Builder builder =
         new ResidentRun.Builder(bytes, firstWidth.get(), residents.indexBuilders);
@@ -159,6 +194,7 @@ final class ResidentRows {
           content.accept(builder::add);
           built.add(builder.finish());
         })) {
+      failed.accept(bytes.memoryBytes());
       bytes.free();
       return null;
     }

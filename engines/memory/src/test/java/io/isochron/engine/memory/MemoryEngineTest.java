@@ -11,6 +11,7 @@ import static java.util.stream.LongStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.run.YieldPoint;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -141,6 +143,45 @@ class MemoryEngineTest {
       assertThat(engine.shortage()).isEmpty();
       assertThat(writers(large, 2, 99, 100)).containsExactly(0L, 1L);
     }
+  }
+
+  @Test
+  void aMergeThatCannotFitIsNotBegunAndNewerRunsStillMerge() {
+    apply(copy, upserts(range(0, 100_000)));
+    apply(copy, upserts(range(0, 25_000)));
+    assertThat(stepsOfUpkeep()).isZero();
+
+    for (long first = 0; first < 14 * 400; first += 400) {
+      apply(copy, upserts(range(first, first + 400)));
+      settle(copy);
+    }
+    assertThat(copy.looksUpInMemory(3)).as("a delta that a merge forgets").isFalse();
+    assertThat(copy.looksUpInMemory(16)).isTrue();
+    assertThat(writers(copy, 16, 0, 5599, 5600, 25_000)).containsExactly(3L, 16L, 2L, 1L);
+  }
+
+  @Test
+  void aMergeThatProvedTooLargeWaitsForMoreRoom() {
+    try (Copy other = engine.open(new CopyId(2, 0))) {
+      apply(other, upserts(range(0, 75_000)));
+      // Its rows grow, so the merge is far larger than the oldest run suggests.
+      apply(copy, upserts(range(0, 50_000)).map(batch -> batch.without(NumberedRows.FILLER)));
+      apply(copy, upserts(range(0, 50_000)));
+      assertThat(stepsOfUpkeep()).isPositive();
+      assertThat(copy.looksUpInMemory(1)).isTrue();
+      assertThat(stepsOfUpkeep()).isZero();
+    }
+    apply(copy, upserts(range(0, 40_000)));
+    settle(copy);
+    assertThat(copy.looksUpInMemory(1)).isFalse();
+    assertThat(copy.looksUpInMemory(3)).isTrue();
+  }
+
+  /** A merge passes a yield point after each group of rows. */
+  private int stepsOfUpkeep() {
+    AtomicInteger steps = new AtomicInteger();
+    var _ = YieldPoint.with(steps::incrementAndGet, copy::maintain);
+    return steps.get();
   }
 
   @Test

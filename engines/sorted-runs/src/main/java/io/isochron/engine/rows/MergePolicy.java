@@ -2,6 +2,7 @@ package io.isochron.engine.rows;
 
 import io.isochron.core.bytes.Hash;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Which runs to merge next. Sizes are counted in entries, which is what they cost a reader.
@@ -21,6 +22,11 @@ public record MergePolicy(int width, double leastGarbage, double mostGarbage) {
 
   /** Some neighbours among these current runs, or none. */
   public List<Run> ofCurrent(List<Run> runs, long floor) {
+    return ofCurrent(runs, floor, _ -> true);
+  }
+
+  /** The same among merges that fit. If the one that is due does not, newer runs still merge. */
+  public List<Run> ofCurrent(List<Run> runs, long floor, Predicate<List<Run>> fits) {
     if (runs.size() < 2) {
       return List.of();
     }
@@ -30,11 +36,19 @@ public record MergePolicy(int width, double leastGarbage, double mostGarbage) {
     long belowFloor =
         entries(runs.stream().skip(1).filter(it -> it.footer().maxFrom() <= floor).toList());
     double allowed = leastGarbage + (mostGarbage - leastGarbage) * lateness;
-    if (4 * belowFloor >= oldest.entries()
-        || KeySample.currentRows(runs) <= (1 - allowed) * entries(runs)) {
-      return runs;
+    boolean allAreDue =
+        4 * belowFloor >= oldest.entries() || currentRows(runs) <= (1 - allowed) * entries(runs);
+    int ownWidth = (int) (width * (1 + lateness / 2));
+    List<Run> chosen = allAreDue ? runs : tier(runs, ownWidth, SMALL_BYTES);
+    while (!chosen.isEmpty() && !fits.test(chosen)) {
+      chosen = tier(chosen.subList(1, chosen.size()), ownWidth, SMALL_BYTES);
     }
-    return tier(runs, (int) (width * (1 + lateness / 2)), SMALL_BYTES);
+    return chosen;
+  }
+
+  /** About how many rows a merge of all a copy's current runs keeps. It leaves out short runs. */
+  public static double currentRows(List<Run> runs) {
+    return KeySample.currentRows(runs);
   }
 
   /** Some neighbours among these runs of history, or none. */
