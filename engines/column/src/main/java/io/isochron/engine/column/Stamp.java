@@ -11,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  * Some rows of one chunk that one delta ended.
  *
  * @param gaps each row's distance from the one before, packed
- * @param older the chunk's stamps before this one
+ * @param older the chunk's stamps before this one, whose deltas are in no order
+ * @param lastDelta the greatest delta of this stamp and the older ones
  */
-record Stamp(long delta, int count, byte[] gaps, @Nullable Stamp older) {
+record Stamp(long delta, int count, byte[] gaps, @Nullable Stamp older, long lastDelta) {
+  Stamp(long delta, int count, byte[] gaps, @Nullable Stamp older) {
+    this(delta, count, gaps, older, older == null ? delta : Math.max(delta, older.lastDelta));
+  }
+
   /** Makes one stamp after another in the same working room. One thread. */
   static final class Packer {
     private final LongVector gaps = new LongVector(0);

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -37,8 +38,9 @@ record StampFiles(FileSet<?> files) {
       bytes += saved.get(--kept).bytes();
     }
     long since = lastDelta(saved, kept);
-    long number = files.write(file -> write(segments, since, file));
-    SideFile written = new SideFile(number, applied, bytesAfter(segments, since));
+    AtomicLong gapBytes = new AtomicLong();
+    long number = files.write(file -> gapBytes.set(write(segments, since, file)));
+    SideFile written = new SideFile(number, applied, gapBytes.get());
     return Stream.concat(saved.stream().limit(kept), Stream.of(written)).toList();
   }
 
@@ -54,7 +56,9 @@ record StampFiles(FileSet<?> files) {
         .sum();
   }
 
-  private static void write(List<Segment> segments, long since, BlockWriter file) {
+  /** Returns what {@link #bytesAfter} would. */
+  private static long write(List<Segment> segments, long since, BlockWriter file) {
+    long bytes = 0;
     for (Segment segment : segments) {
       for (int index = 0; index < segment.stamps().length; index++) {
         List<Stamp> stamps = segment.stamps()[index].after(since);
@@ -66,6 +70,7 @@ record StampFiles(FileSet<?> files) {
             out.writeUnsigned(stamp.delta());
             out.writeUnsigned(stamp.count());
             out.writeSized(stamp.gaps());
+            bytes += stamp.gaps().length;
           }
           file.append(out.array(), 0, out.size());
         }
@@ -73,6 +78,7 @@ record StampFiles(FileSet<?> files) {
     }
     file.append(Bytes.EMPTY); // Shows that the file was not cut short between two blocks.
     file.flush();
+    return bytes;
   }
 
   List<Segment> load(List<Run> runs, List<SideFile> saved) {

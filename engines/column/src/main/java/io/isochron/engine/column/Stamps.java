@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ended a bit for each row
  * @param count the bits that are set
- * @param lastDelta the greatest of the stamps' deltas
+ * @param lastDelta the greatest of the stamps' deltas, where a scan finds it without a cache miss
  */
 record Stamps(long[] ended, int count, @Nullable Stamp newest, long lastDelta, long memoryBytes) {
   static final Stamps NONE = new Stamps(new long[0], 0, null, 0, 0);
 
   /** About what the objects of one stamp take on the heap. */
-  private static final int STAMP_BYTES = 56;
+  private static final int STAMP_BYTES = 64;
 
   /** These and the first {@code size} of some ascending rows, which it overwrites. */
   Stamps with(long delta, int[] rows, int size, Stamp.Packer packer) {
@@ -37,13 +37,13 @@ record Stamps(long[] ended, int count, @Nullable Stamp newest, long lastDelta, l
     Stamp stamp = packer.pack(delta, rows, added, newest);
     long grown = (long) Long.BYTES * (bits.length - ended.length) + stamp.gaps().length;
     return new Stamps(
-        bits, count + added, stamp, Math.max(lastDelta, delta), memoryBytes + grown + STAMP_BYTES);
+        bits, count + added, stamp, stamp.lastDelta(), memoryBytes + grown + STAMP_BYTES);
   }
 
-  /** The stamps of deltas after this one. */
+  /** The stamps of deltas after this one. It looks no further back than the first of them. */
   List<Stamp> after(long delta) {
     List<Stamp> later = new ArrayList<>();
-    for (Stamp stamp = lastDelta > delta ? newest : null; stamp != null; stamp = stamp.older()) {
+    for (Stamp stamp = newest; stamp != null && stamp.lastDelta() > delta; stamp = stamp.older()) {
       if (stamp.delta() > delta) {
         later.add(stamp);
       }

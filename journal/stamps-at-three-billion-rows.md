@@ -1,0 +1,64 @@
+# The column engine's stamps at three billion rows
+
+A delta of 10 million rows changes one row in 300 of such a table: about nine old rows in each chunk. Two costs followed the table
+and not the delta. The checkpoint's is mended. **The apply's is not.**
+
+Figures are thread CPU in ns for a changed row, in one shard, on a busy machine, with every file in the page cache. Small shards keep the ratio of delta to table.
+
+## The checkpoint
+
+A chunk's stamps are a list, in no order of delta, since a reload and a merge's catching up both reverse it. So the search for the stamps since the last
+checkpoint walked all of them, three times for each checkpoint. Each stamp now holds the greatest delta of itself and the older ones, and the
+search stops there. The file's size is counted as it is written, which saves one walk; that was not timed apart. A stamp takes 8 bytes more, and the files are as they were.
+
+| All upkeep, over 720 spread deltas | Before | After |
+| --- | --- | --- |
+| 1.5 million rows, integer key | 13,050 | 1,910 |
+| The same, UUID | 11,750 | 2,130 |
+| 366,000 rows, integer key, three pairs | 16,200 to 16,800 | 4,060 to 4,430 |
+| The same, UUID | 15,700 to 18,000 | 4,010 to 4,880 |
+
+Applies and bytes written did not change. Keeping the list sorted would do as well, but an insertion into an immutable list copies it.
+
+## The apply
+
+It reads the keys of every chunk that a delta falls in, which is every chunk. The goal was at most 1.5 times the cost at 50 million rows, with nothing left to reads.
+
+| Apply today (bytes read) | 50 million rows | 3 billion, first 30 deltas | Goal |
+| --- | --- | --- | --- |
+| Integer key | 173 (22) | 832 (734) | 260 |
+| UUID | 346 (148) | 2,570 (5,040) | 520 |
+
+Late in a day of 720 deltas it costs over twice as much again, as segments gather. With UUIDs, over half of it is in `pread`.
+
+### Trials
+
+A stand-alone program sought a delta's 156,250 keys in one sorted file of a full shard's keys, and made no stamps. Its pages were 512 bytes with a checksum each. Each page's first key
+was on the heap, and for UUIDs a filter of 10 bits a key. Medians of two runs:
+
+| Finding the rows | Integer: 50 million | 3 billion (bytes) | UUID: 50 million | 3 billion (bytes) |
+| --- | --- | --- | --- | --- |
+| Read whole chunks, search in place | 26, 20 | 200, 170 (599) | 43, 42 | 862, 875 (4,799) |
+| One `pread` for each page | 41, 32 | 577, 463 (255) | 172, 158 | 947, 952 (324) |
+| Pages of a mapped file | 23, 20 | 114, 109 (255) | 35, 37 | 302, 328 (324) |
+
+The goal leaves 87 ns for growth with integers, and 173 with UUIDs. Mapped pages grow by 90 and 280, with one segment and no stamps. A first pass over a new mapping took 270 to 760.
+
+| Other options | Result |
+| --- | --- |
+| Small pages by `pread` | Fifteen times fewer bytes with UUIDs, and no quicker: a call costs as much as 5 KB of copying |
+| Stamp later, for many deltas in one pass | This is the analytic engine. Its first report after a delta takes 23 ns a row against 17 for the second, and 46 against 17 with UUIDs. That is work left to reads |
+| Fingerprints of keys in memory | A match must still be checked against the key, or an insert could end another key's row. They spare only the inserts' reads, as the filter does |
+| Compare packed strings without a copy, in the engine | No gain alone: 2,850 and 3,050 against 2,570. At 13 keys a chunk the search unpacks the chunk and never compares so |
+| That, and searching key by key up to one in 48 rows | 2,450 to 2,720 against 2,980 to 3,480 with UUIDs, in three pairs. Not landed: other searches share that threshold, and they were not timed |
+
+### The design that comes nearest
+
+1. In a new format, a segment's keys lie in pages of about 512 bytes with their own checksums, and its footer has each page's first key and a filter. Older segments are probed as today until they are merged.
+2. `Disk` gains mapped reads, with the simulation's faults, and turns a fault in a mapping into the error of a failed read.
+3. The probe takes pages where a delta has fewer keys than a chunk has pages, and whole chunks otherwise. It finds the pages of a batch first, so that their cache misses overlap and the disk can be asked ahead.
+4. A delta's stamps are one packed list for each segment, not an object and a copied bitmap for each chunk.
+
+By arithmetic from the trials, that is about 1.5 times for integers and 1.8 for UUIDs with one segment, and more with each other large one. First keys and filters take 1.5 bytes a row, or 4.5 GB.
+It also needs the keys in the page cache: 6 GB, or 49 GB with UUIDs. From a disk, pages of 4 KiB hold 256 UUIDs, so a delta touches over 40% of them whatever the layout.
+So no exact apply that we know of meets the goal with random keys, and none of this design is built.
