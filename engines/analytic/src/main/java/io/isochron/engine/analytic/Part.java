@@ -5,6 +5,7 @@ import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.LongVector;
+import io.isochron.core.bytes.Hash;
 import io.isochron.engine.columns.Layout;
 import io.isochron.engine.columns.Picked;
 import io.isochron.engine.columns.Piece;
@@ -44,6 +45,14 @@ record Part(Run run) implements Piece {
   @Override
   public long memoryBytes() {
     return Overridden.memoryBytes(run);
+  }
+
+  /**
+   * From two thirds to four thirds, by its last key. So it differs between the shards of a table
+   * wherever they are, and stays the same after a restart.
+   */
+  double lateness() {
+    return (1 + (Hash.of(run.chunks().getLast().lastKey()) & 0xFFFF) / 65_536.0) * 2 / 3;
   }
 
   /** Some columns of the rows in a range, as they are stored. */

@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Parts that never change, of which a newer one overrides an older one key by key. */
 final class PartLayout implements Layout<Part> {
-  /** After this many deltas, a merge of all parts costs each of them little. */
+  /** After about this many deltas, a merge of all parts costs each of them little. */
   private static final int MANY_DELTAS = 32;
 
-  /** It is then due once the newer rows are one in this many of the oldest part's. */
+  /** It is then due once the newer rows are about one in this many of the oldest part's. */
   private static final int NEWER_SHARE = 8;
 
   private final AtomicLong deltasSinceAllMerged = new AtomicLong();
@@ -128,9 +128,16 @@ final class PartLayout implements Layout<Part> {
   @Override
   public List<Part> overdue(List<Part> parts) {
     long newer = parts.stream().skip(1).mapToLong(Part::weight).sum();
+    if (newer == 0) {
+      return List.of();
+    }
+    Part oldest = parts.getFirst();
+    double lateness = oldest.lateness();
     double due =
-        deltasSinceAllMerged.get() >= MANY_DELTAS ? 1.0 / NEWER_SHARE : 2 * policy.patience();
-    return newer > 0 && newer >= due * parts.getFirst().weight() ? parts : List.of();
+        deltasSinceAllMerged.get() >= lateness * MANY_DELTAS
+            ? lateness / NEWER_SHARE
+            : 2 * policy.patience();
+    return newer >= due * oldest.weight() ? parts : List.of();
   }
 
   @Override
