@@ -35,6 +35,17 @@ class DroppedHistoryTest extends GatewayTest {
   }
 
   @Test
+  void neitherAFormerNameNorIfExistsReachesIt() throws SQLException {
+    long emptied = one.commit("DELETE FROM #");
+    one.run("ALTER TABLE # RENAME TO #_b");
+    one.refuses(SqlState.UNDEFINED_TABLE, TRUNCATE + emptied);
+    one.run("DROP TABLE #_b");
+    one.refuses(SqlState.UNDEFINED_TABLE, TRUNCATE + emptied);
+    one.run("ALTER TABLE IF EXISTS #_b TRUNCATE HISTORY BEFORE DELTA " + emptied);
+    assertThat(one.run("SELECT count(*) FROM #" + asOf(loaded))).isEqualTo("2");
+  }
+
+  @Test
   void aLivingNamesakeComesFirst() throws SQLException {
     one.run("DROP TABLE #");
     one.run(TRUNCATE + one.commit("CREATE TABLE # (id INT)"));

@@ -73,7 +73,9 @@ public final class Alterations {
   /** One that was meant for a living table must not run again on its history, after a drop. */
   private static boolean truncatesUnderFreeName(
       SessionState session, Statement.AlterTable statement) {
-    if (statement.alterations().stream().noneMatch(Alteration.TruncateHistory.class::isInstance)) {
+    if (statement.ifExists()
+        || statement.alterations().stream()
+            .noneMatch(Alteration.TruncateHistory.class::isInstance)) {
       return false;
     }
     CatalogState state = session.catalogView().state();
