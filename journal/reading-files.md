@@ -77,7 +77,9 @@ The loader's user CPU seconds for a delta of a million shipments in eight files,
 | The same with tabs, which are searched for quotes | 0.83, 0.75, 0.74 | 0.96, 0.85, 0.85 |
 
 Padding was also decided from five rows. `STRICT` now refuses a padded number, on a path that plain values never take, and the second reading asks for `--trim` if text has blanks too.
-Still judged by the first five rows is whether a spreadsheet has rounded a column to 15 digits: one id in ten ends in a zero, so no single value shows it.
+Whether a spreadsheet has rounded a column to 15 digits shows in no single value, since one id in ten ends in a zero. So `STRICT`, which sees one value at a time, cannot refuse it. `RoundedNumbers` judges a column's long numbers together, and passes over
+empty and short ones. One rounded number in the first five rows has the whole file read cell by cell and judged. Left: a file with none there is sent unread, and its digits are saved as written. To see those, a watch would have to stay on
+every column of short numbers, which costs half again as much, as above.
 
 ## Replacing a table
 

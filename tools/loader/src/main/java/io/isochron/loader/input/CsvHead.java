@@ -208,7 +208,11 @@ final class CsvHead {
         quotesAll &= row.quoted().get(i) || row.filled() == 0 && !hasNullRows;
       }
     }
-    requireExactNumbers(fields, rows);
+    RoundedNumbers rounded = new RoundedNumbers(source, fields);
+    if (!dialect.asWritten()) {
+      rows.forEach(rounded::take);
+      rounded.requireNone();
+    }
     if (padded && dialect.trim() == null) {
       notes.accept(
           source.name()
@@ -221,7 +225,8 @@ final class CsvHead {
         dialect.header() ? first.values() : List.of(),
         Objects.requireNonNullElse(dialect.trim(), padded),
         quotesAll && anyTyped,
-        hasNullRows);
+        hasNullRows,
+        rounded.areSuspected());
   }
 
   private static long lineAfter(Cells cells) {
@@ -296,27 +301,6 @@ final class CsvHead {
       case BOOLEAN -> cell.matches("(?i)[01tfyn]|true|false|yes|no|on|off");
       default -> cell.matches(VALUE);
     };
-  }
-
-  /** A spreadsheet keeps 15 digits of a number, and writes zeros for the rest. */
-  private void requireExactNumbers(List<@Nullable Field> fields, List<Cells> rows) {
-    for (int i = 0; i < fields.size() && rows.size() > 1 && !dialect.asWritten(); i++) {
-      Field field = fields.get(i);
-      boolean rounded = field != null && field.type().kind() != DataType.Kind.DOUBLE;
-      boolean full = false;
-      for (Cells row : rows) {
-        String cell = i < row.size() ? Cells.strip(row.get(i)) : "";
-        rounded = rounded && cell.length() > 16 && cell.matches("[1-9]\\d{14}0+");
-        full |= rounded && !cell.startsWith("00", 13);
-      }
-      if (field != null && rounded && full) {
-        throw error(
-            rows.getFirst(),
-            field.name(),
-            "these numbers end in zeros after 15 digits, as if a spreadsheet had rounded them; export them as text, or "
-                + Lookalikes.WAY_OUT);
-      }
-    }
   }
 
   /** What stands above the header must be too sparse to be a row, and begin with no value. */

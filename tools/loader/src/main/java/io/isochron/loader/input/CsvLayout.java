@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param quotesAll whether even numbers and dates are quoted, so that NULL may be written {@code
  *     ""}
  * @param hasNullRows whether a row of empty cells is one of NULLs, as in an export
+ * @param mayBeRounded whether its first rows leave a doubt about {@link RoundedNumbers}
  */
 record CsvLayout(
     char delimiter,
@@ -23,7 +24,8 @@ record CsvLayout(
     List<String> header,
     boolean trim,
     boolean quotesAll,
-    boolean hasNullRows) {
+    boolean hasNullRows,
+    boolean mayBeRounded) {
 
   boolean emptyLineIsRow() {
     return hasNullRows && fields.size() == 1;

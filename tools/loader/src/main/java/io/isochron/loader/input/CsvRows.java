@@ -23,6 +23,7 @@ final class CsvRows implements Rows {
   private final CsvLayout layout;
   private final Notation notation;
   private final Lookalikes lookalikes;
+  private final RoundedNumbers rounded;
   private final Chunks chunks;
   private final CsvRecords records;
   private final @Nullable String[] values;
@@ -38,6 +39,7 @@ final class CsvRows implements Rows {
   CsvRows(CsvFile file, Notation notation, LongConsumer progress) {
     this.notation = notation;
     lookalikes = new Lookalikes(file);
+    rounded = new RoundedNumbers(file.source, file.layout.fields());
     this.file = file;
     dialect = file.dialect;
     layout = file.layout;
@@ -62,6 +64,7 @@ final class CsvRows implements Rows {
     }
     if (row == null) {
       lookalikes.end();
+      rounded.requireNone();
       return null;
     }
     line = row.line();
@@ -86,6 +89,7 @@ final class CsvRows implements Rows {
     }
     if (!dialect.asWritten()) {
       lookalikes.check(row, values);
+      rounded.take(row);
     }
     return values;
   }

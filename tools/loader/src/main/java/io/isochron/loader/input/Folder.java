@@ -1,5 +1,8 @@
 package io.isochron.loader.input;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.isochron.config.TextFiles;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -10,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -46,22 +50,63 @@ public final class Folder {
    *
    * @param notes is told of what is left out
    */
-  public static List<Path> files(Path root, Consumer<String> notes) {
-    // A table's log may lie above one of its partitions.
-    for (Path above = Partition.target(root); Partition.isOne(above) || above.endsWith("data"); ) {
-      above = above.resolve("..").normalize();
-      requireNoTableLog(root, above);
-    }
+  private static List<Path> files(Path root, Consumer<String> notes) {
     Folder folder = new Folder(root, notes);
     folder.add(root, null);
     return folder.checked();
   }
 
   /**
+   * The files of some files and folders. However they are named, none may be of a table with a log,
+   * or of a job that has not finished.
+   */
+  public static List<Path> files(List<Path> named, Consumer<String> notes) {
+    List<Path> files = new ArrayList<>();
+    for (Path path : named) {
+      files.addAll(Files.isDirectory(path) ? files(path, notes) : List.of(path));
+    }
+    files.stream()
+        .filter(it -> !it.toString().equals("-") && Files.isRegularFile(it))
+        .map(Partition::target)
+        .collect(groupingBy(it -> it.resolve("..").normalize(), LinkedHashMap::new, toList()))
+        .forEach(Folder::requireNothingAbove);
+    return files;
+  }
+
+  private static void requireNothingAbove(Path folder, List<Path> files) {
+    Path staging = null;
+    File success = null;
+    boolean isJobs = true;
+    for (Path above = folder; above != null; above = above.getParent()) {
+      Path parent = above.getParent();
+      if (hasLog(above) || parent != null && above.endsWith("data") && isIceberg(parent)) {
+        throw ofTable(files.getFirst());
+      }
+      if (STAGING.matcher(String.valueOf(above.getFileName())).matches()) {
+        throw unfinished(above);
+      }
+      if (isJobs) {
+        Path own = above.resolve("_SUCCESS");
+        success = success == null && Files.exists(own) ? own.toFile() : success;
+        staging =
+            names(above)
+                .filter(STAGING.asMatchPredicate())
+                .map(above::resolve)
+                .findFirst()
+                .orElse(staging);
+        isJobs = Partition.isOne(above);
+      }
+    }
+    requireFinished(staging, success, files);
+  }
+
+  /**
    * @param outerSuccess the nearest _SUCCESS in the folders above
    */
   private void add(Path folder, @Nullable File outerSuccess) {
-    requireNoTableLog(root, folder);
+    if (hasLog(folder) || isIceberg(folder)) {
+      throw ofTable(root);
+    }
     File own = folder.resolve("_SUCCESS").toFile();
     File success = own.exists() ? own : outerSuccess;
     int first = files.size();
@@ -88,15 +133,24 @@ public final class Folder {
         files.add(entry);
       }
     }
-    // A job that appends leaves the _SUCCESS of the one before it.
+    requireFinished(staging, success, files.subList(first, files.size()));
+  }
+
+  /** A job that appends leaves the _SUCCESS of the one before it. */
+  private static void requireFinished(
+      @Nullable Path staging, @Nullable File success, List<Path> files) {
     if (staging != null
         && (success == null
-            || files.subList(first, files.size()).stream()
+            || files.stream()
                 .anyMatch(it -> it.toFile().lastModified() > success.lastModified()))) {
-      throw refusal(
-          staging,
-          "shows that its job has not finished, and no _SUCCESS came after the last file; wait for the job, or run it again");
+      throw unfinished(staging);
     }
+  }
+
+  private static IsochronException unfinished(Path staging) {
+    return refusal(
+        staging,
+        "shows that its job has not finished, and no _SUCCESS came after the last file; wait for the job, or run it again");
   }
 
   private List<Path> checked() {
@@ -115,19 +169,25 @@ public final class Folder {
     return files;
   }
 
+  private static boolean hasLog(Path folder) {
+    return Stream.of("_delta_log", ".hoodie", "_spark_metadata")
+        .anyMatch(log -> Files.exists(folder.resolve(log)));
+  }
+
+  private static boolean isIceberg(Path folder) {
+    return names(folder.resolve("metadata")).anyMatch(it -> it.contains(".metadata.json"));
+  }
+
   /** Such a table keeps files whose rows it has deleted or replaced, or never committed. */
-  private static void requireNoTableLog(Path root, Path folder) {
-    Path metadata = folder.resolve("metadata");
-    boolean isIceberg =
-        Files.isDirectory(metadata)
-            && entries(metadata).stream().anyMatch(it -> it.toString().contains(".metadata.json"));
-    if (isIceberg
-        || Stream.of("_delta_log", ".hoodie", "_spark_metadata")
-            .anyMatch(log -> Files.exists(folder.resolve(log)))) {
-      throw refusal(
-          root,
-          "belongs to a table of Delta Lake, Iceberg, Hudi or a Spark stream, whose files are not its rows; read the table, and write it as plain Parquet");
-    }
+  private static IsochronException ofTable(Path path) {
+    return refusal(
+        path,
+        "belongs to a table of Delta Lake, Iceberg, Hudi or a Spark stream, whose files are not its rows; read the table, and write it as plain Parquet outside its folder");
+  }
+
+  /** None if it is no folder, or one that this user may only pass through. */
+  private static Stream<String> names(Path folder) {
+    return Stream.ofNullable(folder.toFile().list()).flatMap(Arrays::stream);
   }
 
   private static List<Path> entries(Path folder) {

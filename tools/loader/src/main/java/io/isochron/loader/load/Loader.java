@@ -19,7 +19,6 @@ import io.isochron.loader.input.Inputs;
 import io.isochron.loader.input.Piece;
 import io.isochron.loader.input.Scratch;
 import io.isochron.loader.input.Source;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -130,7 +129,7 @@ public final class Loader {
       ConnectionSettings settings, Load given, Consumer<String> notes, Runnable beforeCommit)
       throws SQLException {
     try (Scratch scratch = new Scratch()) {
-      Load load = given.withFiles(files(given, notes));
+      Load load = given.withFiles(Folder.files(given.files(), notes));
       Connections gateways = new Connections(new Gateways(settings), new Login(settings));
       List<Source> sources = new ArrayList<>();
       for (Path file : load.files()) {
@@ -144,14 +143,6 @@ public final class Loader {
     } catch (IsochronException e) {
       throw asSql(e);
     }
-  }
-
-  private static List<Path> files(Load load, Consumer<String> notes) {
-    List<Path> files = new ArrayList<>();
-    for (Path path : load.files()) {
-      files.addAll(Files.isDirectory(path) ? Folder.files(path, notes) : List.of(path));
-    }
-    return files;
   }
 
   private static String labelOfPart(Load load, int part) {

@@ -57,7 +57,7 @@ class FolderTest {
             false,
             null,
             ignored);
-    List<Path> files = Folder.files(folder, notes::add);
+    List<Path> files = Folder.files(List.of(folder), notes::add);
     String rows = Reading.of(TABLE, files, dialect).rows();
     assertThat(Reading.of(TABLE, files, dialect, true).rows()).isEqualTo(rows);
     return rows;
@@ -152,6 +152,36 @@ class FolderTest {
     write("month=1/a.csv", "id\n1\n");
     write(further, "id\n2\n");
     assertThatThrownBy(() -> load(root)).hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a.csv, _delta_log/0.json, not its rows",
+    "x7/a.csv, _delta_log/0.json, not its rows",
+    "2027/01/a.csv, .hoodie/x, not its rows",
+    "data/0101/month=1/a.csv, metadata/v1.metadata.json, not its rows",
+    "a.csv, _temporary/0/b.csv, has not finished",
+    "_temporary/0/a.csv, _SUCCESS, has not finished",
+    "region=north/month=1/a.csv, .spark-staging-1/b.csv, has not finished"
+  })
+  void soAreAFileAndItsFolderForWhatLiesAboveThem(String name, String further, String cause)
+      throws IOException {
+    Path file = write(name, "id\n1\n");
+    write(further, "");
+    assertThatThrownBy(() -> load(file)).hasMessageContaining(cause);
+    assertThatThrownBy(() -> load(file.getParent())).hasMessageContaining(cause);
+  }
+
+  @Test
+  void aPartitionLoadsIfItIsOlderThanTheJobAboveItOrIsNoPartOfIt() throws Exception {
+    Path old = write("month=1/a.csv", "id\n1\n");
+    Files.setLastModifiedTime(old, FileTime.fromMillis(0));
+    Files.setLastModifiedTime(write("_SUCCESS", ""), FileTime.fromMillis(0));
+    write("_temporary/c.csv", "");
+    assertThat(load(old.getParent())).isEqualTo("1\t1\n");
+    assertThat(load(write("other/month=3/a.csv", "id\n3\n"))).isEqualTo("3\t3\n");
+    Path added = write("month=2/a.csv", "id\n2\n");
+    assertThatThrownBy(() -> load(added.getParent())).hasMessageContaining("has not finished");
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In the files here, a tilde ends a line and an ampersand a file. */
 class OneReadingTest {
@@ -136,6 +137,23 @@ class OneReadingTest {
   void roundedNumbersAreSeenInAColumnThatIsNotTheTablesFirst() {
     assertThatThrownBy(() -> load("code,name~340123456789012000,a~340123456789013000,b", "", false))
         .hasMessageContaining("end in zeros");
+  }
+
+  @Test
+  void soAreTheyAmongEmptyAndShortOnesAndAfterTheFirstRows() throws Exception {
+    String first = "id,code~1,~2,7~3,340123456789012000~4,7~5,7~6,7~7,";
+    assertThatThrownBy(() -> load(first + "340123456789013000", "", false))
+        .hasMessageContainingAll("line 4, column code", "end in zeros");
+    assertThat(load(first + "340123456789013001", "", false)).contains("340123456789012000");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a file whose first rows raise no doubt is sent unread",
+      withExceptions = AssertionError.class)
+  void soAreTheyIfTheFirstRowsHaveNone() {
+    String file = "id,code~1,~2,~3,~4,~5,~6,340123456789012000~7,340123456789013000";
+    assertThatThrownBy(() -> load(file, "", false)).hasMessageContaining("end in zeros");
   }
 
   @Test

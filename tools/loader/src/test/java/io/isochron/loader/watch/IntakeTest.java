@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,8 +75,7 @@ class IntakeTest {
   private long save(Load load, Runnable beforeCommit) throws SQLException {
     String content =
         load.files().stream()
-            .flatMap(
-                it -> Files.isDirectory(it) ? Folder.files(it, _ -> {}).stream() : Stream.of(it))
+            .flatMap(it -> Folder.files(List.of(it), _ -> {}).stream())
             .map(TextFiles::read)
             .collect(Collectors.joining("+"));
     try {
