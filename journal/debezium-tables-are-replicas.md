@@ -52,7 +52,12 @@ Each pair below gives the very same records, so no reader can be right for both.
 
 Debezium 3.7.1 has a placeholder for arrays of text, JSON, UUID, bytes, dates, INT and BIGINT, and sent NULL for twelve other types. `INET[]` and `OID[]` are among them, and have the schemas of `TEXT[]` and `BIGINT[]`. So those two count as lacking one.
 
-Left: an ingest that runs, but lags by more than `delete.retention.ms`, can miss a tombstone. So can one that may not read the topic's settings.
+A NULL for a JSON column with no schema, or beside an old row that has NULL too, is usually just that. Treating it like the first pair would stop every user of `REPLICA IDENTITY FULL` who lacks `SELECT` or compacts. So `NullArrays` stores it, unless the row
+has an array there, which under `FULL` it cannot.
+
+The last delta's time does not show a lag, since an ingest that is days behind still commits. `Backlog` keeps the last time by which all was applied, and a label stores it once it is a minute old. Records' timestamps would not do for that: producers set them.
+
+Left: an ingest that may not read the topic's settings cannot know how long a tombstone stays, and can miss one. Refusing every gap would refuse every topic with transactions, whose markers are gaps too. And an update with an old row is not checked without `SELECT`, or after compaction.
 
 ## Tests
 

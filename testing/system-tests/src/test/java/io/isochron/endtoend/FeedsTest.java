@@ -526,6 +526,32 @@ class FeedsTest extends OnCluster {
         .containsExactlyInAnyOrder("11", "14");
   }
 
+  @ParameterizedTest
+  @CsvSource({"as_json,JSONB,false", "by_index,FLOAT8[],true"})
+  void norDoesItWhereOnlyTheRowShowsThat(String name, String type, boolean hasOldRow)
+      throws Exception {
+    first.run("CREATE TABLE %s (id INT PRIMARY KEY, body %s)".formatted(name, type));
+    BiFunction<Integer, Integer, String> update =
+        (id, lsn) ->
+            EVENT.formatted(
+                "u",
+                hasOldRow ? "before\":{\"id\":%d,\"body\":null},\"after".formatted(id) : "after",
+                id,
+                "null",
+                lsn);
+    produce(
+        name,
+        0,
+        List.of(
+            EVENT.formatted("c", "after", 1, "null", 1),
+            update.apply(1, 2),
+            EVENT.formatted("c", "after", 2, "[2]", 3),
+            update.apply(2, 4)));
+    assertThat(ingestEvents(name).failed()).contains("offset 3", "REPLICA IDENTITY FULL");
+    assertThat(first.rows("SELECT id FROM " + name + " WHERE body IS NOT NULL"))
+        .containsExactly("2");
+  }
+
   @Test
   void aSecondSnapshotDoesNotDoubleATableWithNoKey() throws Exception {
     first.run("CREATE TABLE twice (id INT, body INT)");

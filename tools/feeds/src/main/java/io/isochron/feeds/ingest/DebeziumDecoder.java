@@ -5,10 +5,13 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.isochron.client.Sql;
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,11 @@ final class DebeziumDecoder implements Decoder {
   private final DebeziumValues values;
   private final boolean hasImmediateKeys;
   private final Envelope.Reader envelopes = new Envelope.Reader();
+
+  // Of the last row's columns that Debezium may have no placeholder for, those that were given
+  // each.
+  private final List<Field> nulls = new ArrayList<>();
+  private final List<Field> arrays = new ArrayList<>();
 
   DebeziumDecoder(LineBuilder line, Ingest.Connector connector) {
     this.line = line;
@@ -66,7 +74,34 @@ final class DebeziumDecoder implements Decoder {
       return Line.passing(record.partition(), record.offset());
     }
     Line read = change(record, envelope);
-    return read.of(RowEvent.of(record, envelope, line.keyValues()));
+    return read.of(RowEvent.of(record, envelope, line.keyValues(), nullArrays(record, envelope)));
+  }
+
+  /** For the row that was read last. */
+  private NullArrays nullArrays(ConsumerRecord<byte[], byte[]> record, Envelope envelope)
+      throws IOException {
+    Set<Field> doubted = new HashSet<>();
+    // After compaction the row may well be older than the event's old one.
+    if (envelope.op.equals("u")
+        && !nulls.isEmpty()
+        && !line.keyValues().isEmpty()
+        && (envelope.before < 0 || !has(record, Compaction.IN_DOUBT))) {
+      doubted.addAll(nulls);
+    }
+    if (!doubted.isEmpty() && envelope.before >= 0) {
+      try (JsonParser json = JsonDecoder.at(record.value(), envelope.before)) {
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+          int column = line.column(name);
+          if (json.nextToken() != JsonToken.VALUE_NULL && column != LineBuilder.IGNORED) {
+            doubted.remove(line.field(column));
+          }
+          json.skipChildren();
+        }
+      }
+    }
+    return doubted.isEmpty() && arrays.isEmpty()
+        ? NullArrays.NONE
+        : new NullArrays(doubted, Set.copyOf(arrays), !doubted.isEmpty() && envelope.before < 0);
   }
 
   /** For a tombstone. */
@@ -220,6 +255,8 @@ final class DebeziumDecoder implements Decoder {
     boolean onlyKey = part == Part.OLD_KEY || part == Part.NEW_KEY;
     Lacking unlogged = new Lacking(new ArrayList<>(), new ArrayList<>());
     line.begin();
+    nulls.clear();
+    arrays.clear();
     try (JsonParser json = JsonDecoder.at(bytes, start)) {
       for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
         json.nextToken();
@@ -230,10 +267,16 @@ final class DebeziumDecoder implements Decoder {
         }
         Field field = line.field(column);
         ConnectSchema schema = row == null ? null : row.parts().get(name);
-        boolean mayBeKept =
-            part == Part.CHANGES
-                && json.currentToken() == JsonToken.VALUE_NULL
-                && DebeziumValues.lacksPlaceholder(field.type(), schema);
+        boolean isNull = json.currentToken() == JsonToken.VALUE_NULL;
+        boolean lacksPlaceholder = DebeziumValues.lacksPlaceholder(field.type(), schema);
+        boolean mayBeKept = part == Part.CHANGES && isNull && lacksPlaceholder;
+        if (lacksPlaceholder || schema == null && isJson(field.type())) {
+          if (isNull && !mayBeKept) {
+            nulls.add(field);
+          } else if (json.currentToken() == JsonToken.START_ARRAY) {
+            arrays.add(field);
+          }
+        }
         if (!readValue(json, column, schema, mayBeKept)) {
           unlogged.columns.add(field.name());
         }
@@ -243,6 +286,10 @@ final class DebeziumDecoder implements Decoder {
       }
     }
     return unlogged;
+  }
+
+  private static boolean isJson(DataType type) {
+    return type.kind() == DataType.Kind.JSON || type.kind() == DataType.Kind.JSONB;
   }
 
   private boolean readValue(

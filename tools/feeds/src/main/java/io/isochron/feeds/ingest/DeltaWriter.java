@@ -189,7 +189,12 @@ final class DeltaWriter {
           first,
           "it begins another snapshot of the source, whose rows a table with no primary key would then have twice; TRUNCATE the table, and run ingest again as a user who may read it");
     }
-    if (run.stream().allMatch(it -> it.doubtfulKey() == null && it.unlogged() == null)) {
+    if (run.stream()
+        .allMatch(
+            it ->
+                it.doubtfulKey() == null
+                    && it.unlogged() == null
+                    && NullArrays.of(it).doubted().isEmpty())) {
       return null;
     }
     if (!table.isReadable(connection)) {
@@ -198,6 +203,7 @@ final class DeltaWriter {
           .filter(
               it ->
                   it.doubtfulKey() != null
+                      || NullArrays.of(it).needsCheck()
                       || it.unlogged() != null
                           && (it.keyChange() != null || !it.unlogged().nulls().isEmpty()))
           .findFirst()
@@ -212,6 +218,9 @@ final class DeltaWriter {
       if (key != null && key.isAnotherRows(connection, table)) {
         return BadRecord.unfit(line, DoubtfulKey.REFUSAL);
       }
+    }
+    if (NullArrays.replaceAny(connection, table, run)) {
+      return BadRecord.unfit(first, NullArrays.REFUSAL);
     }
     List<Line> partial = run.stream().filter(it -> it.unlogged() != null).toList();
     return hasRowsOf(connection, partial)

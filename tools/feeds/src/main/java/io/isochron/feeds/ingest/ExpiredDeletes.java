@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -13,15 +14,17 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * A compacted topic keeps a tombstone only for a time. After that nothing but a gap in the offsets
  * is left of a delete, and the table would keep its row.
  */
-record ExpiredDeletes(TopicAdmin admin, Layout layout, List<Ingest.Skip> skips) {
+record ExpiredDeletes(String topic, List<Ingest.Skip> skips, long tombstoneMillis) {
   private static final Duration POLL = Duration.ofMillis(50);
 
   /**
    * Looks ahead before anything is saved, since a new delta would hide how long ingest was away.
+   *
+   * @param since as in {@link Backlog}
    */
-  void requireNone(List<Long> offsets, long appliedMillis) {
-    long horizon = System.currentTimeMillis() - admin.tombstoneMillis();
-    if (appliedMillis == 0 || appliedMillis >= horizon) {
+  void requireNone(TopicAdmin admin, Layout layout, List<Long> offsets, long since) {
+    long horizon = System.currentTimeMillis() - tombstoneMillis;
+    if (since == 0 || since >= horizon) {
       return;
     }
     try (TopicReader reader = new TopicReader(admin, layout, _ -> 0)) {
@@ -45,11 +48,35 @@ record ExpiredDeletes(TopicAdmin admin, Layout layout, List<Ingest.Skip> skips) 
     }
   }
 
+  /**
+   * For records that were just fetched.
+   *
+   * @param since as {@link Backlog#behindSince} gives it
+   * @param young as {@link TopicReader#since}
+   */
+  void requireNoneBefore(
+      List<ConsumerRecord<byte[], byte[]>> records, long since, LongFunction<List<Long>> young) {
+    long horizon = System.currentTimeMillis() - tombstoneMillis;
+    if (since == 0 || since >= horizon) {
+      return;
+    }
+    List<Long> firstYoung = null;
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      long first = TopicReader.gapStart(record);
+      if (first < record.offset()) {
+        firstYoung = firstYoung == null ? young.apply(horizon) : firstYoung;
+        if (first <= firstYoung.get(record.partition())) {
+          requireSkipped(record.partition(), first, record.offset() - 1);
+        }
+      }
+    }
+  }
+
   private void requireSkipped(int partition, long first, long last) {
     if (skips.stream().noneMatch(it -> it.covers(partition, first) && it.covers(partition, last))) {
       throw SqlState.HISTORY_GONE.error(
-          "topic %s, partition %d, offset %d: Kafka may have compacted a delete away with its tombstone, since the last delta is older than delete.retention.ms; ingest the topic into a new table, or to go on without what is gone, run again with --skip %2$d:%3$d-%4$d"
-              .formatted(admin.topic().name(), partition, first, last));
+          "topic %s, partition %d, offset %d: Kafka may have compacted a delete away with its tombstone, since ingest has been behind for longer than delete.retention.ms; ingest the topic into a new table, or to go on without what is gone, run again with --skip %2$d:%3$d-%4$d"
+              .formatted(topic, partition, first, last));
     }
   }
 }

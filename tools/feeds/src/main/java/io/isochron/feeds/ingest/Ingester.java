@@ -113,10 +113,18 @@ public final class Ingester {
       throws SQLException {
     Position position = storedPosition(reader, layout, table);
     long appliedMillis = link.retrying(position::appliedMillis);
-    if (!table.key().isEmpty()) {
-      new ExpiredDeletes(admin, layout, ingest.skips())
-          .requireNone(position.of(Fact.OFFSETS), appliedMillis);
-    }
+    long tombstoneMillis = table.key().isEmpty() ? Long.MAX_VALUE : admin.tombstoneMillis();
+    long behindSince = position.of(Fact.BEHIND).getFirst();
+    long since = behindSince == 0 ? appliedMillis : Math.min(behindSince, appliedMillis);
+    ExpiredDeletes expired =
+        new ExpiredDeletes(ingest.topic().name(), ingest.skips(), tombstoneMillis);
+    expired.requireNone(admin, layout, position.of(Fact.OFFSETS), since);
+    Backlog backlog =
+        new Backlog(
+            since,
+            System::currentTimeMillis,
+            tombstoneMillis == Long.MAX_VALUE ? List::of : reader::latest);
+    backlog.applied(position.of(Fact.OFFSETS));
     reader.seek(position.of(Fact.OFFSETS), position.of(Fact.EPOCHS), ingest.skips());
     spare = List.of();
     List<Long> end = ingest.stopsAtEnd() ? reader.latest() : List.of(Long.MAX_VALUE);
@@ -129,6 +137,7 @@ public final class Ingester {
     Supplier<List<ConsumerRecord<byte[], byte[]>>> poll =
         () -> {
           List<ConsumerRecord<byte[], byte[]>> records = compaction.marked(reader.poll(POLL));
+          expired.requireNoneBefore(records, backlog.behindSince(), reader::since);
           return isDebezium() ? repeats.marked(records) : records;
         };
     DeltaWriter writer = new DeltaWriter(link, table, position, progress);
@@ -146,8 +155,15 @@ public final class Ingester {
             || !admin.layout().equals(Optional.of(layout))) {
           break;
         }
+        backlog.applied(position.of(Fact.OFFSETS));
         Map<Fact, List<Long>> facts =
-            Map.of(Fact.EPOCHS, reader.epochs(), Fact.DOUBTS, compaction.doubtedBefore());
+            Map.of(
+                Fact.EPOCHS,
+                reader.epochs(),
+                Fact.DOUBTS,
+                compaction.doubtedBefore(),
+                Fact.BEHIND,
+                Collections.nCopies(layout.partitions(), backlog.behindSince()));
         writing = begin(() -> write(table, writer, facts, rows, parts));
         atEnd = spare.isEmpty() && reader.hasReached(end);
         if (atEnd && await(writing) instanceof Outcome.Saved && !keyChanges.hasWrittenAll()) {

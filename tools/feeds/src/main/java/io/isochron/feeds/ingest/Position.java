@@ -22,7 +22,9 @@ final class Position {
     /** As in {@link TopicReader#epochs}. */
     EPOCHS("/epochs"),
     /** As in {@link Compaction#doubtedBefore}. */
-    DOUBTS("/doubts");
+    DOUBTS("/doubts"),
+    /** As in {@link Backlog#behindSince}, and alike for all partitions. */
+    BEHIND("/behind");
 
     private final String mark;
 

@@ -11,7 +11,14 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * @param before the hash of the old row as it was sent; 0 for none
  */
 record RowEvent(
-    Kind kind, String key, long transaction, long millis, long lsn, long before, long after) {
+    Kind kind,
+    String key,
+    long transaction,
+    long millis,
+    long lsn,
+    long before,
+    long after,
+    NullArrays arrays) {
   /** What the source did. */
   enum Kind {
     CREATE,
@@ -22,7 +29,8 @@ record RowEvent(
     ANOTHER_SNAPSHOT
   }
 
-  static RowEvent of(ConsumerRecord<byte[], byte[]> record, Envelope envelope, String key)
+  static RowEvent of(
+      ConsumerRecord<byte[], byte[]> record, Envelope envelope, String key, NullArrays arrays)
       throws IOException {
     Kind kind =
         switch (envelope.op) {
@@ -37,7 +45,7 @@ record RowEvent(
     SourcePlace place =
         envelope.op.equals("r") || key.isEmpty() ? null : SourcePlace.of(record.value(), envelope);
     return place == null
-        ? new RowEvent(kind, key, 0, 0, 0, 0, 0)
+        ? new RowEvent(kind, key, 0, 0, 0, 0, 0, arrays)
         : new RowEvent(
             kind,
             key,
@@ -45,10 +53,11 @@ record RowEvent(
             place.millis(),
             place.lsn(),
             envelope.beforeHash,
-            envelope.afterHash);
+            envelope.afterHash,
+            arrays);
   }
 
   static RowEvent ofTombstone(String key) {
-    return new RowEvent(Kind.DELETE, key, 0, 0, 0, 0, 0);
+    return new RowEvent(Kind.DELETE, key, 0, 0, 0, 0, 0, NullArrays.NONE);
   }
 }

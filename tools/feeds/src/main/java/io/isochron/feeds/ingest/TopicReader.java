@@ -1,8 +1,8 @@
 package io.isochron.feeds.ingest;
 
-import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
 import io.isochron.feeds.ingest.TopicAdmin.Layout;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +25,7 @@ import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
@@ -198,7 +199,9 @@ final class TopicReader implements AutoCloseable {
       Partition next = turns.remove();
       ConsumerRecord<byte[], byte[]> record = next.fetched.remove();
       if (record.offset() > next.given) {
-        record.headers().add(AFTER_GAP, Bytes.EMPTY);
+        record
+            .headers()
+            .add(AFTER_GAP, ByteBuffer.allocate(Long.BYTES).putLong(next.given).array());
       }
       records.add(record);
       next.given = record.offset() + 1;
@@ -209,6 +212,14 @@ final class TopicReader implements AutoCloseable {
       }
     }
     return records;
+  }
+
+  /** The first offset of the gap before a record, or its own. */
+  static long gapStart(ConsumerRecord<?, ?> record) {
+    Header gap = record.headers().lastHeader(AFTER_GAP);
+    return gap == null || gap.value() == null || gap.value().length != Long.BYTES
+        ? record.offset()
+        : ByteBuffer.wrap(gap.value()).getLong();
   }
 
   /** Whether its next record, which may be the oldest of all, is still in Kafka. */

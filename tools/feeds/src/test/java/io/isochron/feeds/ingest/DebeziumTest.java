@@ -127,6 +127,30 @@ class DebeziumTest {
   }
 
   @Test
+  void aNullWithNoOldValueIsDoubtedWhereItsSourceMayBeAnArray() {
+    assertThat(arraysOf("'op':'u'", "null").doubted())
+        .extracting(Field::name)
+        .containsExactly("doc");
+    assertThat(arraysOf("'op':'u'", "null").needsCheck()).isTrue();
+    NullArrays byIndex = arraysOf("'op':'u','before':{'id':1,'n':2,'doc':null}", "null");
+    assertThat(byIndex.doubted()).hasSize(1);
+    assertThat(byIndex.needsCheck()).isFalse();
+    assertThat(arraysOf("'op':'u','before':{'id':1,'doc':[1]}", "null").doubted()).isEmpty();
+    assertThat(arraysOf("'op':'c'", "null").doubted()).isEmpty();
+    assertThat(arraysOf("'op':'c'", "[1]").given()).hasSize(1);
+  }
+
+  private NullArrays arraysOf(String head, String doc) {
+    byte[] value = json("{%s,'after':{'id':1,'doc':%s}}".formatted(head, doc));
+    return NullArrays.of(
+        new DebeziumDecoder(new LineBuilder(TABLE, false), connector)
+            .decodeAll(
+                List.of(new ConsumerRecord<>("topic", 0, 0, json("{'id':1}"), value)), List.of())
+            .lines()
+            .getFirst());
+  }
+
+  @Test
   void anArrayThatMayHaveHadSeveralDimensionsIsRefused() {
     assertThat(created("", "'days':[null,null]")).contains("--flat-arrays");
     assertThat(created("", "'doc':['[Ljava.lang.String;@19b1a8a0']")).contains("--flat-arrays");

@@ -63,7 +63,10 @@ class ForgettingTest {
     SourceTransaction transaction = new SourceTransaction(1, 10_000);
     List<RowEvent> creates =
         IntStream.range(0, 100)
-            .mapToObj(it -> new RowEvent(RowEvent.Kind.CREATE, "(" + it + ")", 1, 1, it, 0, it))
+            .mapToObj(
+                it ->
+                    new RowEvent(
+                        RowEvent.Kind.CREATE, "(" + it + ")", 1, 1, it, 0, it, NullArrays.NONE))
             .toList();
     KeyUse.OldRow old =
         new KeyUse.OldRow() {
