@@ -92,3 +92,42 @@ recording failed on every build after it, and nothing noticed, since a load with
 | Teach the stand-in the new query | It would break again at the next one, and it spoke no TLS |
 | Record the user's first real load | That load is slower, and one that fails early leaves a poor cache for good |
 | Load into the scratch cluster that nodes already rehearse on, under TLS | Chosen. It answers whatever the loader asks. `LoadRehearsalTest` runs it |
+
+## Under TLS, across a fast link
+
+The main job's gigabyte needs 0.89 s on a link of 10 Gbit/s. A new loader on six cores had sent it after 2.6 s, and after 2.1 s as text.
+A profile of the text showed 2.1 of 7 CPU-seconds in the optimizing compiler, and 1.0 in `write`.
+
+- Only that compiler uses the processor's AES. Its two threads spent 0.3 to 0.7 s on each of an elliptic-curve step, SCRAM's loop and the record layer, while the cipher waited its turn.
+- `Channels.newChannel` cut the text into records of 8 kB, and each was a system call.
+- The first handshake stood for 0.1 s while the JDK filled its table for P-256, after 0.1 s of other set-up.
+
+The gateways here were a stand-in that logs in and discards, behind `tc tbf` between two network namespaces. So the figures end where the last byte has left.
+The machine's load average was 30 to 160, and its host had taken 7% of its time since it booted. Medians of five, alternately:
+
+| | Logged in, ms | All sent, ms (range) | User + system, s |
+| --- | --: | --- | --- |
+| Before | 551 | 2,834 (2,357 to 4,021), mostly packed | 11.5 + 1.6 |
+| Before, with `--pack never` | 533 | 1,873 (1,599 to 2,722) | 5.6 + 1.8 |
+| Now | 388 | 1,363 (1,322 to 1,541) | 2.1 + 1.2 |
+| Now, without `compile-commands` | 380 | 1,556 (1,438 to 1,591) | 4.2 + 1.2 |
+| Now, but replaying the cache's method profiles | 457 | 1,446 (1,360 to 1,557) | 2.6 + 1.2 |
+
+In a calmer minute six runs took 1,161 to 1,237 ms. The link is full from the first piece on, so what is left is the start.
+Without TLS on one host the time is unchanged. Single steps, from two or three runs each:
+
+| Step | Gain by itself | Kept |
+| --- | --- | --- |
+| The optimizing compiler gets only the cipher's inner methods | 2.7 CPU-seconds, 0.2 s | Yes |
+| Those are compiled after a hundredth of the usual calls | 0.2 to 0.4 CPU-seconds more | Yes |
+| `TlsWarmUp`, together with half the streams logging in later | 50 ms of the login | Yes |
+| `RecordBatches`: records of 16 kB, written 256 kB at a time | 0.7 CPU-seconds. A probe on one connection then passes in 30 ms, where it took 150 or failed | Yes |
+| Lower thresholds for SHA-256 and P-256, more compiler threads, earlier first-tier loops, or no P-256 key share | None, in eleven runs each | No |
+| Recording the cache from a load that packs, and replaying its profiles | None: 2.2 to 2.6 s packed, against 2.1 to 2.2 without the replay | The recording, for its classes |
+| The first tier alone for the parser too | Packing took 5.6 s and 26 CPU-seconds | No |
+
+A file of compiler directives says "not this compiler" outright, and worked as well. But the JVM announces it on standard output, and the only switch against that also hides why a JVM could not start.
+So a node limit of 1 does it. `--watch` lives long enough to optimize everything, and gets no such commands.
+
+A native TLS library was not tried. The cipher is now 0.25 of 3.1 CPU-seconds, so it could only shorten the handshake, and it must be unpacked and loaded first.
+Resuming sessions was not tried either: the first nine handshakes run at once, and a resumed one checks no certificate.

@@ -36,7 +36,29 @@ The one whose CPU time we have, 56 s, fits a load that took the garbled row for 
 
 The first rule was to pack for any other machine, and to try text once if the streams hardly waited for their sockets. On the unshaped link that took 3.7 s against 2.4: all the pieces had begun before
 any had ended. So a load now first times up to 16 MB of filler, while its write is being opened, and packs below 300 MB/s. The old rule remains for a loader with few cores.
-A new JVM's TLS is slow too, so the probe may well take a fast encrypted link for a slow one. That was not measured.
+
+Under TLS that probe took 10 Gbit/s for a slow link in every load: it gave up after one step of 30 ms, and a new JVM encrypted slowly ([since mended](load-start-up.md#under-tls-across-a-fast-link)).
+A quick probe is proof and a slow one is not, so it now goes on for up to 170 ms. That costs a slow link about 0.1 s.
+
+Cold packing took 0.75 s for 50 MB and 1.65 s for 1 GB, on six cores. So it has a fixed cost of about 0.7 s, which must be spread over all that the process sends.
+Where it pays, some streams pack and the others send text, in proportion to what each kind last carried, so that cores and link are both busy.
+Seconds from the launch to the last byte, into a stand-in under TLS, on a busy machine; medians of two or three:
+
+| Link, cores, load | Before | Text | Packed | Now |
+| --- | --: | --: | --: | --: |
+| 10 MB/s, 6, 50 MB | 2.8 | | | 2.7, packed |
+| 100 MB/s, 6, 50 MB | 1.4, packed | | | 0.9, text |
+| 100 MB/s, 6, 1 GB | 5.4 | | | 5.1, packed |
+| 10 Gbit/s, 6, 1 GB | 2.8 | 1.4 | 2.1 | 1.4, text |
+| 10 Gbit/s, 6, 8 GB | | 7.5 | 6.7, one run | 5.9, two fifths packed |
+| 10 Gbit/s, 2, 8 GB | | 8.4 | | 8.2, text |
+
+Eight loads of 1 GB in one process took 0.88 s each for their bytes until the fifth, which took 1.14 as the parser warmed, and then 0.67 to 0.74.
+
+What failed: one trial piece was cold, looked hopeless, and nothing more was packed. So one stream keeps trying through a load's first quarter.
+On two cores those trials made 9.8 s of 8.2, since text alone fills both. So they wait until text has been seen to leave half the cores idle.
+
+A new JVM cannot beat the link for 1 GB by packing, as its compiler needs 1.8 s for the parser. Native zstd needs no warming, but it only halved this CSV, at 236 MB/s a core, and the gateways would have to inflate it. It was not built.
 
 ## Other formats
 

@@ -56,7 +56,7 @@ final class Attempt implements AutoCloseable {
     this.inputs = inputs;
     progress = new Progress(inputs.bytes());
     watchdog = new Watchdog(connections, turn, progress);
-    choice = new PackingChoice(load.packing(), inputs.bytes());
+    choice = new PackingChoice(load.packing(), inputs.bytes(), PackingRecord.OF_THIS_PROCESS);
     streams =
         new Streams(
             connections,

@@ -4,42 +4,52 @@ import java.sql.SQLException;
 
 /**
  * Decides for each piece whether the loader packs it or a gateway parses it. Packing takes two
- * thirds off the wire, but in a JVM that is cold and may have few cores. Thread-safe.
+ * thirds off the wire, but in a JVM that may be cold and have few cores. Thread-safe.
  */
 final class PackingChoice {
   /** Below this, loading the parser's classes takes longer than sending the text. */
   private static final long LEAST_BYTES = 16 << 20;
 
+  /** What a new JVM loses before it packs at full speed. */
+  private static final double WARM_UP_NANOS = 700e6;
+
+  /** On a fast link that loss is won back only by a process that has this much to send. */
+  private static final long LEAST_BYTES_IF_FAST = 4L << 30;
+
   /** A stream that waits for its socket less than this share of its time has wire to spare. */
   private static final double LEAST_WAITING = 0.1;
 
-  /** A link that is faster carries text sooner than a new JVM on eight cores could pack it. */
+  /** A link that is faster carries text sooner than a new JVM on a few cores could pack it. */
   private static final double FAST_BYTES_A_NANO = 0.3;
 
   /** A quarter of this is more than a shaped link lets through in one burst. */
   private static final int LARGEST_PROBE = 8 << 20;
 
   /** The part of a load's time on a link just short of fast that may go to finding that out. */
-  private static final double PROBING_SHARE = 0.05;
+  private static final double PROBING_SHARE = 0.1;
 
-  private static final long LEAST_PROBING_NANOS = 30_000_000;
-  private static final long MOST_PROBING_NANOS = 500_000_000;
+  private static final double MOST_PROBING_NANOS = 170e6;
 
   private final Load.Packing wanted;
   private final long bytes;
-
-  // Stored bytes a nanosecond, of the last piece that went each way; 0 if none has.
-  private double packedRate;
-  private double textRate;
+  private final PackingRecord record;
 
   private boolean isMeasured;
   private boolean isFast;
+  private boolean isWorthWarmingUp;
   private boolean hasWireToSpare;
-  private boolean triedText;
+  private boolean hasPacked;
+  private long sent;
+  private long busyAtFirst;
 
-  PackingChoice(Load.Packing wanted, long bytes) {
+  // The pieces that are on their way.
+  private int packing;
+  private int asText;
+
+  PackingChoice(Load.Packing wanted, long bytes, PackingRecord record) {
     this.wanted = wanted;
     this.bytes = bytes;
+    this.record = record;
   }
 
   /** Takes so many bytes to a gateway, and says how many nanoseconds that took. */
@@ -57,45 +67,70 @@ final class PackingChoice {
     }
 
     isMeasured = true;
-    long left =
-        Math.clamp(
-            (long) (PROBING_SHARE * bytes / FAST_BYTES_A_NANO),
-            LEAST_PROBING_NANOS,
-            MOST_PROBING_NANOS);
+    long soFar = record.add(bytes);
+    isWorthWarmingUp = soFar >= LEAST_BYTES_IF_FAST;
+    // A link is also fast if it carries all the text before the parser would be warm.
+    double fast = Math.min(FAST_BYTES_A_NANO, soFar / WARM_UP_NANOS);
+    double left = Math.min(PROBING_SHARE * soFar / fast, MOST_PROBING_NANOS);
     for (int size = LARGEST_PROBE / 32;
         left > 0 && !isFast;
         size = Math.min(2 * size, LARGEST_PROBE)) {
       long nanos = link.time(size);
-      isFast = size >= FAST_BYTES_A_NANO * nanos && size >= LARGEST_PROBE / 4;
+      isFast = size >= fast * nanos && size >= LARGEST_PROBE / 4;
       left -= nanos;
     }
   }
 
-  /** {@code isLocal} says that the gateway shares this machine, and so its cores and no wire. */
+  /**
+   * Decides for a piece, which is on its way until {@link #ended}.
+   *
+   * @param isLocal whether the gateway shares this machine, and so its cores and no wire
+   */
   synchronized boolean packsNext(boolean isLocal) {
-    if (wanted != Load.Packing.AUTO) {
-      return wanted == Load.Packing.ALWAYS;
+    boolean packs =
+        wanted == Load.Packing.AUTO ? !isLocal && pays() : wanted == Load.Packing.ALWAYS;
+    if (isWorthWarmingUp && sent == 0 && packing + asText == 0) {
+      busyAtFirst = record.busyNanos();
     }
-    if (isLocal || isFast || bytes < LEAST_BYTES) {
+    hasPacked |= packs;
+    count(packs, 1);
+    return packs;
+  }
+
+  private boolean pays() {
+    if (bytes < LEAST_BYTES || (isFast && !(isWorthWarmingUp && record.textLeavesCores()))) {
       return false;
     }
-    if (hasWireToSpare && !triedText) {
-      triedText = true;
-      return false;
+    if (!isFast && !hasWireToSpare) {
+      return true;
     }
-    return packedRate >= textRate;
+    // The last rate may be that of cold code, so one stream packs while a slow piece holds none up.
+    return (packing == 0 && sent < bytes / 4) || record.favorsPacking(packing, asText);
   }
 
   /**
    * Notes how a piece went: its stored bytes, its time, and the part of that spent on the socket.
    */
   synchronized void sent(boolean packed, long stored, long nanos, long waitingNanos) {
-    double rate = (double) stored / Math.max(1, nanos);
+    if (isWorthWarmingUp && sent == 0 && !hasPacked) {
+      record.noteTextAlone(nanos, busyAtFirst);
+    }
+    sent += stored;
+    record.note(packed, (double) stored / Math.max(1, nanos) * (packed ? packing : asText));
     if (packed) {
-      packedRate = rate;
       hasWireToSpare = waitingNanos < LEAST_WAITING * nanos;
-    } else if (triedText) {
-      textRate = rate;
+    }
+  }
+
+  synchronized void ended(boolean packed) {
+    count(packed, -1);
+  }
+
+  private void count(boolean packed, int change) {
+    if (packed) {
+      packing += change;
+    } else {
+      asText += change;
     }
   }
 }

@@ -212,6 +212,9 @@ final class Streams {
                       + transfer.form().statement(given.table));
           given.digests.set(part, transfer.send());
         } finally {
+          if (transfer != null) {
+            transfer.end();
+          }
           given.senders.release();
         }
         connection.endCopy();

@@ -31,6 +31,7 @@ final class Transfers {
   final class Transfer {
     private final Piece piece;
     private final WireConnection connection;
+    private final boolean isChosen;
     private final boolean packs;
 
     private final AtomicLong read = new AtomicLong();
@@ -39,7 +40,8 @@ final class Transfers {
     private Transfer(Piece piece, WireConnection connection) {
       this.piece = piece;
       this.connection = connection;
-      packs = choice.packsNext(connection.isLocal()) && PackingSink.suits(table, piece.form());
+      isChosen = PackingSink.suits(table, piece.form());
+      packs = isChosen && choice.packsNext(connection.isLocal());
     }
 
     Piece.Form form() {
@@ -57,8 +59,17 @@ final class Transfers {
       } else {
         digest = piece.send(this::write, this::count);
       }
-      choice.sent(packs, read.get(), System.nanoTime() - began, waitingNanos);
+      if (isChosen) {
+        choice.sent(packs, read.get(), System.nanoTime() - began, waitingNanos);
+      }
       return digest;
+    }
+
+    /** Is called once, whether or not the data was sent. */
+    void end() {
+      if (isChosen) {
+        choice.ended(packs);
+      }
     }
 
     /** Takes back its progress, since the piece is to be sent again. */
