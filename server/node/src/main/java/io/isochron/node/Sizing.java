@@ -22,6 +22,8 @@ import java.util.List;
  * @param writeCores its share of the cores while the nodes of its kind all work on one write
  * @param neighbours the nodes on its machine, itself included
  * @param isHeapFixed whether it takes its whole heap as it starts, as no local cluster does
+ * @param idlesBulkWork whether its bulk work takes only the time that lookups leave. A local
+ *     cluster shares its machine with its user's programs, and would too often be starved.
  */
 public record Sizing(
     long heapBytes,
@@ -32,7 +34,8 @@ public record Sizing(
     int sparedCores,
     int writeCores,
     int neighbours,
-    boolean isHeapFixed) {
+    boolean isHeapFixed,
+    boolean idlesBulkWork) {
   private static final long MIB = 1 << 20;
   private static final long LEAST_HEAP_BYTES = 192 * MIB;
 
@@ -131,8 +134,19 @@ public record Sizing(
         hasTimeLimit ? 0 : cores - bulkCores,
         writeCores,
         here.size(),
-        !Address.isLoopback(node.rpc().address().toString())
-            && (answersFirst(node) || servesLookups(node)));
+        !isLocal(node) && answersReads(node),
+        !isLocal(node)
+            && !hasTimeLimit
+            && here.size() < CROWD
+            && here.stream().anyMatch(Sizing::answersReads));
+  }
+
+  private static boolean isLocal(NodeConfig node) {
+    return Address.isLoopback(node.rpc().address().toString());
+  }
+
+  private static boolean answersReads(NodeConfig node) {
+    return answersFirst(node) || servesLookups(node);
   }
 
   /** The same for every node of a machine, unless they are set apart. */
@@ -141,7 +155,7 @@ public record Sizing(
       return node.sparedCores();
     }
     boolean servesLookups = here.stream().anyMatch(Sizing::servesLookups);
-    if (!servesLookups || cores < FEWEST_TO_SPARE || here.size() >= CROWD) {
+    if (!servesLookups || (isLocal(node) && cores < FEWEST_TO_SPARE) || here.size() >= CROWD) {
       return 0;
     }
     return cores / 4;
@@ -169,7 +183,8 @@ public record Sizing(
   /** Event loops for lookups. They sleep between reads, so all nodes together may have many. */
   int lookupThreads(String role) {
     return switch (role) {
-      case Node.GATEWAY -> Math.clamp(cores / 2, 1, 16);
+      // Each loop sleeps between reads, so fewer leave more of the time to bulk work.
+      case Node.GATEWAY -> Math.clamp(idlesBulkWork ? (cores + 1) / 3 : cores / 2, 1, 16);
       case MEMORY_ENGINE -> Math.max(networkThreads(), Math.min(cores / 4, 16));
       default -> networkThreads();
     };
@@ -209,7 +224,7 @@ public record Sizing(
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Disochron.log=INFO"));
-    if (sparedCores > 0 && heapBytes > SMALL_HEAP_BYTES) {
+    if ((sparedCores > 0 || idlesBulkWork) && heapBytes > SMALL_HEAP_BYTES) {
       // To use fewer threads, ZGC would begin at every burst of allocation, amid a write.
       options.add("-XX:-UseDynamicNumberOfGCThreads");
       // Its two generations then divide the threads between them.

@@ -63,9 +63,12 @@ final class WarmUp {
     return new Column(ColumnIds.of(nth, type.holdsBytes()), "c" + nth, type, false, null);
   }
 
-  /** Whether a node scans with so many threads at once that cold code would slow them badly. */
+  /**
+   * Whether a node scans with so many threads at once that cold code would slow them badly. Where
+   * bulk work takes only the time that is left, fewer cores can afford it.
+   */
   static boolean pays(Sizing size) {
-    return size.cores() >= 8 && size.heapBytes() >= 1 << 30;
+    return size.cores() >= (size.idlesBulkWork() ? 4 : 8) && size.heapBytes() >= 1 << 30;
   }
 
   /** Takes a few seconds of one core, and leaves nothing on the disk. Returns the pages made. */

@@ -38,6 +38,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Cores;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.Linux;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.SystemScheduler;
 import io.isochron.engine.Engine;
@@ -131,6 +132,7 @@ public final class Wiring {
 
   private void start(DataFolder folder) {
     LOG.info("Starting {} on {} with {} and {}", node.name(), node.rpc().listen(), size, cores);
+    idleBulkWork();
     folder.version().keepCurrent(scheduler);
     Optional<UUID> known = folder.cluster();
     known.ifPresent(network::belongTo);
@@ -200,6 +202,14 @@ public final class Wiring {
     LOG.info("{} serves in cluster {}", node.name(), cluster);
     if (WarmUp.pays(size) && Sizing.servesLookups(node)) {
       rehearse(disk, catalog);
+    }
+  }
+
+  private void idleBulkWork() {
+    boolean onlyCompilers = node.role().equals(Node.CATALOG) || Servers.areBehind(node.role());
+    if (size.idlesBulkWork() && Linux.IS_RUNNING && !cores.idleBulkWork(onlyCompilers, LOG::info)) {
+      LOG.warn(
+          "Point reads will wait behind bulk work, since this process may not lower a thread's niceness; start it with LimitNICE=+0 or `ulimit -e 20`");
     }
   }
 

@@ -99,6 +99,18 @@ class SizingTest {
   }
 
   @Test
+  void onARealMachineOfAnySizeBulkWorkGivesWayToReads() {
+    ClusterConfig real = ClusterConfig.spread(List.of("db1", "db2", "db3"), 7000, Map.of());
+    for (var node : real.nodes()) {
+      assertThat(Sizing.of(real, node, 24 * GIB, 2, false).idlesBulkWork()).isTrue();
+      assertThat(Sizing.of(real, node, 24 * GIB, 6, false).sparedCores()).isOne();
+      assertThat(Sizing.of(real, node, 24 * GIB, 6, true).idlesBulkWork()).isFalse();
+    }
+    assertThat(Sizing.of(config, config.node("row-1"), 24 * GIB, 6, false).idlesBulkWork())
+        .isFalse();
+  }
+
+  @Test
   void aNodeMayBeGivenItsMemory() {
     assertThat(
             Sizing.of(config, config.node("column-1").withMemoryMb(700), 24 * GIB, 2, false)

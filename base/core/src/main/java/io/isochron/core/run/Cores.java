@@ -2,6 +2,9 @@ package io.isochron.core.run;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -9,7 +12,8 @@ import java.util.stream.Collectors;
  * core that it shares with bulk work each may wait out a time slice of milliseconds. So the first
  * few cores are spared for lookups, and every node on a machine spares the same ones.
  *
- * <p>It needs no privilege. Elsewhere than on Linux, and where the system refuses, nothing changes.
+ * <p>Only {@link #idleBulkWork} needs a privilege. Elsewhere than on Linux, and where the system
+ * refuses, nothing changes.
  */
 public final class Cores {
   /** Leaves every thread where the system puts it. */
@@ -38,6 +42,17 @@ public final class Cores {
    * core then goes first, even another program's, where it would often wait for the next tick.
    */
   private static final long LONG_SLICE_NANOS = 20_000_000;
+
+  private static final String COMPILERS = "C[12] .*";
+
+  /** The JVM's threads that a safepoint waits for, and those that watch over the others. */
+  private static final String NEVER_IDLE =
+      "VM .*|RuntimeWorker.*|ZDriver.*|ZDirector|Signal Dispatch|lull-collector|idle-class";
+
+  private static final String CARRIERS = "ForkJoinPool.*|VirtualThread.*";
+
+  /** The threads that were placed for lookups or control. */
+  private final Set<Integer> prompt = ConcurrentHashMap.newKeySet();
 
   private final BitSet spared = new BitSet();
   private final BitSet all;
@@ -92,7 +107,7 @@ public final class Cores {
     BitSet rest = without(list, Linux.IS_RUNNING ? Linux.affinity() : new BitSet());
     // The second pass finds the threads that were started during the first.
     for (int pass = 0; pass < 2 && !rest.isEmpty(); pass++) {
-      Linux.threadNames().keySet().forEach(thread -> Linux.setAffinity(thread, rest));
+      new OwnThreads(rest).ids().forEach(thread -> Linux.setAffinity(thread, rest));
     }
   }
 
@@ -111,18 +126,40 @@ public final class Cores {
     if (spared.isEmpty()) {
       return;
     }
-    Linux.threadNames()
+    OwnThreads threads = new OwnThreads(bulk);
+    threads
+        .ids()
         .forEach(
-            (thread, name) -> {
+            thread -> {
+              String name = threads.nameOf(thread);
               if (name.matches("ZWorker.*|ZDriver.*") && answersFirst) {
                 Linux.setAffinity(thread, bulk);
                 Linux.setShare(thread, 0, LONG_SLICE_NANOS);
               } else if (name.matches("RuntimeWorker.*|VM Thread")) {
                 Linux.setAffinity(thread, of(Duty.CONTROL));
               } else {
-                Linux.setAffinity(thread, of(name.matches("C[12] .*|Z.*") ? Duty.ORDINARY : duty));
+                Linux.setAffinity(
+                    thread, of(name.matches(COMPILERS + "|Z.*") ? Duty.ORDINARY : duty));
               }
             });
+  }
+
+  /**
+   * From now on, bulk work has a core only while nothing else wants it. Returns false if the
+   * process lacks the right to undo that, without which another program could starve it.
+   *
+   * @param onlyCompilers for a process whose other threads all work in short steps that others wait
+   *     for
+   */
+  public boolean idleBulkWork(boolean onlyCompilers, Consumer<String> log) {
+    return ranksThreads
+        && IdleClass.start(
+            bulk,
+            (thread, name) ->
+                onlyCompilers
+                    ? name.matches(COMPILERS)
+                    : !prompt.contains(thread) && !name.matches(NEVER_IDLE + "|" + CARRIERS),
+            log);
   }
 
   /** Lookups that sleep are not held to the spared cores, which may be too few or busy. */
@@ -139,6 +176,9 @@ public final class Cores {
       Linux.setAffinity(Linux.CALLER, of(duty));
     }
     if (ranksThreads) {
+      if (duty == Duty.LOOKUP || duty == Duty.CONTROL) {
+        prompt.add(OwnThreads.caller());
+      }
       Linux.setShare(Linux.CALLER, niceness(duty), sliceNanos(duty));
     }
   }

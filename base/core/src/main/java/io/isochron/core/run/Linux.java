@@ -5,9 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
 
-import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -19,8 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +32,8 @@ public final class Linux {
   static final int CALLER = 0;
 
   private static final int MASK_BYTES = 128;
+  private static final int SCHED_OTHER = 0;
+  private static final int SCHED_IDLE = 5;
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
   /** The C library has a function for it only from 2.41. Zero on other processors. */
@@ -64,6 +62,8 @@ public final class Linux {
     static final MethodHandle SET_PRIORITY = function("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
 
     static final MethodHandle GET_PRIORITY = function("getpriority", JAVA_INT, JAVA_INT);
+    static final MethodHandle SET_CLASS =
+        function("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
     static final MethodHandle SYSTEM_CALL =
         function("syscall", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
     static final MethodHandle ADVISE = function("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
@@ -178,21 +178,6 @@ public final class Linux {
     return slew;
   }
 
-  /** This process's threads by their ids. Linux cuts a name to 15 characters. */
-  static Map<Integer, String> threadNames() {
-    Map<Integer, String> names = new HashMap<>();
-    for (File thread : requireNonNull(new File("/proc/self/task").listFiles())) {
-      try {
-        names.put(
-            Integer.valueOf(thread.getName()),
-            Files.readString(thread.toPath().resolve("comm"), ISO_8859_1).strip());
-      } catch (IOException e) {
-        // The thread has ended.
-      }
-    }
-    return names;
-  }
-
   /** How many threads of the machine, the caller included, want a core now; 0 if that is hidden. */
   static int runnableThreads() {
     try {
@@ -219,6 +204,21 @@ public final class Linux {
       attributes.set(JAVA_LONG, 24, sliceNanos);
       return call(C.SYSTEM_CALL, SYS_SCHED_SETATTR, (long) thread, attributes, 0L);
     }
+  }
+
+  /** Moves a thread into the idle scheduling class, or out. It keeps its niceness and slice. */
+  static boolean setIdle(int thread, boolean isIdle) {
+    try (Arena arena = Arena.ofConfined()) {
+      return call(C.SET_CLASS, thread, isIdle ? SCHED_IDLE : SCHED_OTHER, arena.allocate(64));
+    }
+  }
+
+  /** Makes the calling thread nicer, and tries to take that back. */
+  static boolean canBeNicerForAMoment() {
+    int niceness = (int) invoke(C.GET_PRIORITY, 0, CALLER);
+    return niceness < 19
+        && call(C.SET_PRIORITY, 0, CALLER, niceness + 1)
+        && call(C.SET_PRIORITY, 0, CALLER, niceness);
   }
 
   /** The descriptor of a new file that is only in memory, or -1. */
