@@ -10,7 +10,9 @@
 
 **Cost.** Such a statement takes an entry of the catalog's log for each row, unless its sequence has a `CACHE`. In one row of `VALUES`, `lastval()` after a serial column gives that row's own number, as in PostgreSQL.
 
-**Left.** An `UPSERT` computes defaults only for the rows that prove to be new, which a large one learns long after its plan has run (`soDoesTheDefaultOfAnUpsert`).
+**Left at first.** An `UPSERT` computes defaults only for the rows that prove to be new, which a large one learns long after its plan has run (`soDoesTheDefaultOfAnUpsert`).
 
-A model tester of SQL then found four more, which are expected failures in the same class: a number that a subquery, `WITH` query or view draws; several rows that read `currval` while a default draws; `RETURNING`; and a column that is added beside a drawn one.
+A model tester of SQL then found four more, which were expected failures in the same class: a number that a subquery, `WITH` query or view draws; several rows that read `currval` while a default draws; `RETURNING`; and a column that is added beside a drawn one.
 Drawing a row at a time in the second case made it right, but was taken out again. The binder does not know which sequence a call means, so 5,000 rows with a parent's `currval` took 5,002 entries of the log in place of 4.
+
+All five have since been fixed or refused, and none of those tests is expected to fail.

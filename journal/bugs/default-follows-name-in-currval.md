@@ -8,4 +8,4 @@
 
 **Test.** `DefaultsOfWritesTest.aDefaultKeepsTheSequenceWhoseNumberItReads`.
 
-**Left.** Any other `regclass` string in a default, and any in a check, still follows its name (`anyOtherStringInADefaultKeepsItsRelation`, `soDoesOneInACheck`). A stored expression has no place for the ids of tables, and a check's would need new rules for drops, locks and commits.
+Other strings in defaults and checks were [fixed later](regclass-string-follows-name.md).

@@ -89,6 +89,18 @@ class VolatileCallsTest extends GatewayTest {
 
   @Test
   @ExpectedToFail(
+      value = "each window call is computed for all rows in turn",
+      withExceptions = AssertionError.class)
+  void twoWindowCallsDrawARowAtATime() throws SQLException {
+    one.run("CREATE SEQUENCE #_w");
+    String call = "lag(nextval('#_w'), 0) OVER (ORDER BY id)";
+    assertThat(
+            one.run("SELECT max(b - a) FROM (SELECT " + call + " a, 0 + " + call + " b FROM #) s"))
+        .isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "the select list's call is not taken for that of the key",
       withExceptions = SQLException.class)
   void aKeyOfGroupsMayDrawInASubquery() throws SQLException {
