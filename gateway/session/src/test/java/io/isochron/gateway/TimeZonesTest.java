@@ -41,6 +41,15 @@ class TimeZonesTest extends GatewayTest {
   }
 
   @Test
+  void theNameInAPosixSettingDoesNotRedefineUtc() throws SQLException {
+    for (String zone : new String[] {"UTC+3", "XYZ+3"}) {
+      assertThat(inZone(zone, "TIMESTAMPTZ '2027-01-05 12:00'")).isEqualTo("2027-01-05 15:00:00");
+      assertThat(inZone(zone, "TIMESTAMPTZ '2027-01-05 12:00 UTC'"))
+          .isEqualTo("2027-01-05 12:00:00");
+    }
+  }
+
+  @Test
   void oneTextIsPlannedForEachZoneThatSendsIt() throws SQLException {
     String noon = "TIMESTAMPTZ '2027-01-05 12:00'";
     assertThat(inZone("Asia/Tokyo", noon)).isEqualTo("2027-01-05 03:00:00");

@@ -19,9 +19,11 @@ import java.util.stream.IntStream;
  */
 public final class Round {
   private static final List<String> ENGINES = List.of("row", "column", "memory", "analytic");
+
+  /** Under the setting UTC+3, PostgreSQL 18 takes the name UTC in a value for that offset. */
   private static final List<String> ZONES =
       List.of(
-          "UTC", "America/New_York", "Europe/London", "Asia/Tokyo", "Australia/Lord_Howe", "UTC+3");
+          "UTC", "America/New_York", "Europe/London", "Asia/Tokyo", "Australia/Lord_Howe", "XYZ+3");
 
   /**
    * Copies of the zones' data disagree about the past, so these are asked only about recent years.
