@@ -103,7 +103,9 @@ final class Beacons {
           tried
               .view
               .filter(view -> view.knowsNoTermAfter(leader.term()))
-              .filter(view -> !leads || view.stateIndex() > 0)
+              // A later run is a follower, even in the same term, and may be behind.
+              .filter(
+                  view -> !leads || (tried.name.equals(leader.beacon()) && view.stateIndex() > 0))
               .ifPresent(
                   view ->
                       found.add(new Witness(member, view, leader.term(), leads ? voters : null)));

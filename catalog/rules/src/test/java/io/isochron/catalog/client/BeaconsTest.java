@@ -48,6 +48,24 @@ class BeaconsTest {
   }
 
   @Test
+  void onlyTheRunThatLedAnswersAsTheLeader() {
+    try (Beacon leading = Beacon.create();
+        Beacon restarted = Beacon.create()) {
+      leading.showApplied(9, 9, 9);
+      restarted.showApplied(5, 5, 5);
+      var voters = new ProbeReply.Electorate(1, Set.of("a", "b", "c"), Set.of());
+      var lead = new ProbeReply.Lead(9, voters);
+      var late = new ProbeReply("a", 1, false, lead, 9, 9, leading.name(), RecentChanges.ANY);
+      Beacons beacons = new Beacons();
+      beacons.note(late);
+      assertThat(beacons.witnessesOf(late, voters)).hasSize(1);
+
+      beacons.note(new ProbeReply("a", 1, false, null, 5, 5, restarted.name(), RecentChanges.ANY));
+      assertThat(beacons.witnessesOf(late, voters)).isEmpty();
+    }
+  }
+
+  @Test
   void aLeadersBeaconAnswersAsItWouldUntilItsTermOrVotersChange() {
     try (Beacon beacon = Beacon.create()) {
       beacon.showTerm(1);
