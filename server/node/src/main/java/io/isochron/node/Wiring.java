@@ -209,7 +209,7 @@ public final class Wiring {
     boolean onlyCompilers = node.role().equals(Node.CATALOG) || Servers.areBehind(node.role());
     if (size.idlesBulkWork() && Linux.IS_RUNNING && !cores.idleBulkWork(onlyCompilers, LOG::info)) {
       LOG.warn(
-          "Point reads will wait behind bulk work, since this process may not lower a thread's niceness; start it with LimitNICE=+0 or `ulimit -e 20`");
+          "Point reads will wait behind bulk work, since this process may not lower a thread's niceness, or finds no chrt; start it with LimitNICE=+0 or `ulimit -e 20`, and install util-linux");
     }
   }
 

@@ -62,13 +62,17 @@ final class IdleClass {
 
   /** Returns false, with nothing changed, if the process could not take a thread out again. */
   static boolean start(BitSet cores, BiPredicate<Integer, String> isBulk, Consumer<String> log) {
-    if (!OwnThreads.mayLeaveIdleClass()) {
+    StallGuard guard = OwnThreads.mayLeaveIdleClass() ? StallGuard.start().orElse(null) : null;
+    if (guard == null) {
       return false;
     }
     IdleClass watcher = new IdleClass(new OwnThreads(cores), isBulk, log);
     Runnable watch =
         () -> {
           while (true) {
+            if (!guard.reassure()) {
+              watcher.relent();
+            }
             watcher.tick();
             LockSupport.parkNanos(TICK.toNanos());
           }
@@ -87,8 +91,15 @@ final class IdleClass {
     } else if (hasSpareTime) {
       ranNanos = Map.of();
     } else if (isAnyStarved()) {
-      calmTicksOwed = CALM_TICKS;
-      ranNanos = Map.of();
+      relent();
+    }
+  }
+
+  private void relent() {
+    boolean wereIdle = calmTicksOwed == 0;
+    calmTicksOwed = CALM_TICKS;
+    ranNanos = Map.of();
+    if (wereIdle) {
       bulk.forEach(thread -> threads.setIdle(thread, false));
       log.accept("Other work fills the cores, so bulk work now competes with point reads");
     }

@@ -34,6 +34,7 @@ public final class Linux {
   private static final int MASK_BYTES = 128;
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;
+  private static final int SCHED_RESET_ON_FORK = 0x4000_0000;
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
   /** The C library has a function for it only from 2.41. Zero on other processors. */
@@ -62,6 +63,7 @@ public final class Linux {
     static final MethodHandle SET_PRIORITY = function("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
 
     static final MethodHandle GET_PRIORITY = function("getpriority", JAVA_INT, JAVA_INT);
+    static final MethodHandle GET_CLASS = function("sched_getscheduler", JAVA_INT);
     static final MethodHandle SET_CLASS =
         function("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
     static final MethodHandle SYSTEM_CALL =
@@ -209,8 +211,14 @@ public final class Linux {
   /** Moves a thread into the idle scheduling class, or out. It keeps its niceness and slice. */
   static boolean setIdle(int thread, boolean isIdle) {
     try (Arena arena = Arena.ofConfined()) {
-      return call(C.SET_CLASS, thread, isIdle ? SCHED_IDLE : SCHED_OTHER, arena.allocate(64));
+      int policy = (isIdle ? SCHED_IDLE : SCHED_OTHER) | resetOnFork(thread);
+      return call(C.SET_CLASS, thread, policy, arena.allocate(64));
     }
+  }
+
+  /** The flag that {@link #setShare} leaves on a thread's class, or 0. Only root may clear it. */
+  static int resetOnFork(int thread) {
+    return (int) invoke(C.GET_CLASS, thread) & SCHED_RESET_ON_FORK;
   }
 
   /** Makes the calling thread nicer, and tries to take that back. */

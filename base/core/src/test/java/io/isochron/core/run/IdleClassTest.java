@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class IdleClassTest {
@@ -126,6 +127,49 @@ class IdleClassTest {
     } finally {
       end.complete(Done.DONE);
     }
+  }
+
+  @Test
+  void aThreadThatWantsACoreIsTakenOutThoughNoJavaThreadDoesThat() throws IOException {
+    assumeTrue(Linux.IS_RUNNING && OwnThreads.mayLeaveIdleClass());
+    CompletableFuture<Integer> id = new CompletableFuture<>();
+    CompletableFuture<Done> end = new CompletableFuture<>();
+    Runnable spin =
+        () -> {
+          Linux.setIdle(Linux.CALLER, true);
+          id.complete(OwnThreads.caller());
+          while (!end.isDone()) {
+            Thread.onSpinWait();
+          }
+        };
+    try (StallGuard guard = StallGuard.start().orElseThrow()) {
+      Thread.ofPlatform().daemon().start(spin);
+      id.join();
+      for (int tries = 0; tries < 60 && guard.reassure(); tries++) {
+        LockSupport.parkNanos(1_000_000_000);
+      }
+      assertThat(classOf(id.join())).isEqualTo("0");
+    } finally {
+      end.complete(Done.DONE);
+    }
+  }
+
+  /** Only root may clear that flag, so any other user's thread would stay in its class. */
+  @Test
+  void aPlacedThreadKeepsItsFlagToResetOnFork() {
+    assumeTrue(Linux.IS_RUNNING && OwnThreads.mayLeaveIdleClass());
+    CompletableFuture<List<Integer>> flags = new CompletableFuture<>();
+    Runnable placed =
+        () -> {
+          Cores.sparing(0, true).place(Cores.Duty.WRITE);
+          int before = Linux.resetOnFork(Linux.CALLER);
+          Linux.setIdle(Linux.CALLER, true);
+          Linux.setIdle(Linux.CALLER, false);
+          flags.complete(List.of(before, Linux.resetOnFork(Linux.CALLER)));
+        };
+    Thread.ofPlatform().start(placed);
+    assumeTrue(flags.join().getFirst() != 0);
+    assertThat(flags.join().getLast()).isNotZero();
   }
 
   private static String classOf(int thread) throws IOException {
