@@ -100,6 +100,7 @@ public final class Wiring {
     cores = Cores.sparing(size.sparedCores(), Sizing.answersFirst(node));
     cores.placeProcess(node.role().equals(Node.CATALOG) ? Cores.Duty.LOOKUP : Cores.Duty.ORDINARY);
     SystemScheduler.startCarriers();
+    SystemScheduler.watchCarriers();
     scheduler =
         new SystemScheduler(
             size.bulkCores(),

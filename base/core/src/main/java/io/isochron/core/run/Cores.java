@@ -47,7 +47,7 @@ public final class Cores {
 
   /** The JVM's threads that a safepoint waits for, and those that watch over the others. */
   private static final String NEVER_IDLE =
-      "VM .*|RuntimeWorker.*|ZDriver.*|ZDirector|Signal Dispatch|lull-collector|idle-class";
+      "VM .*|RuntimeWorker.*|ZDriver.*|ZDirector|Signal Dispatch|lull-collector|idle-class|carrier-watch";
 
   private static final String CARRIERS = "ForkJoinPool.*|VirtualThread.*";
 

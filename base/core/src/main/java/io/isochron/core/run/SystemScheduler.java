@@ -176,6 +176,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     }
   }
 
+  /** From now on, carriers are added whenever all are stuck. */
+  public static void watchCarriers() {
+    Thread.ofPlatform().daemon().name("carrier-watch").start(new CarrierWatch(Carriers.ALL));
+  }
+
   private static ThreadFactory threads(String name, Cores placement, Duty duty) {
     ThreadFactory plain = Thread.ofPlatform().daemon().name(name + "-", 1).factory();
     return work ->
