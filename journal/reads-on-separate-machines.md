@@ -70,6 +70,14 @@ One core spared, the idle class with its watcher, and the mended loader in the l
 [An earlier idle class](reads-beside-a-write.md) was dropped since other programs could starve it. Now a watcher takes all threads out once one has wanted a core for 0.4 s and had none. A safepoint stops that watcher too,
 which stalled a JVM for up to 9 s beside busy programs; a child process then does it (`StallGuard`), and the worst stall was 0.8 s. With a tick of 0.2 s, cold nodes left the class amid a delta for no good reason.
 
+## The result
+
+Three full runs, in turn with 878c1505, are in [Performance](../docs/performance.md#on-separate-machines). The worst window's p99 went from 1.2 to 1.6 s to 4.6 to 6.6 ms, and the worst delta from 7.3 to 7.6 s to 5.9 to 6.1.
+That includes the loader's changes and the probe's. The slowest deltas are the first, which is cold, and the tenth, by when merges have begun. The first load and the totals right after the tenth delta were slower in two pairs of three.
+We suspect the rehearsal for the one, and for the other that scans no longer rank above merges. One host was not timed again.
+
+The fault test's clients and checker ran for 75 s on three such machines, beside four kills, a pause and eight busy programs on one machine's cores, and passed. Its own clusters are local, and do not use the idle class.
+
 ## What is left
 
 - **The reads take a quarter of the cores,** and bulk work now has only the rest. Fewer wake-ups are the way to both goals: loops that are added only under load, the proof travelling with the lookup, and a cache that outlives a large write.
