@@ -78,8 +78,9 @@ The loader's user CPU seconds for a delta of a million shipments in eight files,
 
 Padding was also decided from five rows. `STRICT` now refuses a padded number, on a path that plain values never take, and the second reading asks for `--trim` if text has blanks too.
 Whether a spreadsheet has rounded a column to 15 digits shows in no single value, since one id in ten ends in a zero. So `STRICT`, which sees one value at a time, cannot refuse it. `RoundedNumbers` judges a column's long numbers together, and passes over
-empty and short ones. One rounded number in the first five rows has the whole file read cell by cell and judged. Left: a file with none there is sent unread, and its digits are saved as written. To see those, a watch would have to stay on
-every column of short numbers, which costs half again as much, as above.
+empty and short ones. At first only a rounded number in the first five rows had the file judged, since a watch on every cell costs half again as much, as above. Now `LongDigits` searches every piece, eight bytes at a time,
+for 16 digits that end in a zero. That takes 0.22 s of the loader's CPU for a gigabyte, with no optimizing compiler. Only after a find does `CellWatch` go over that piece, and only a column that it cannot clear has the file read cell by cell.
+Two zeros in all count as evidence, which real ids show once in a hundred files that have only one or two of them. Judging in the gateway was not built: it sees a segment at a time, and would refuse some of any column of 16 hexadecimal digits.
 
 ## Replacing a table
 

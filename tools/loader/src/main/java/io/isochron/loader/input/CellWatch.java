@@ -1,6 +1,7 @@
 package io.isochron.loader.input;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.loader.input.Dialect.DecimalMark;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Watches a piece that is sent unread for cells that COPY would take, but that have two readings: a
  * number such as 1.250, quotes that may have swallowed rows, and a Ctrl-Z at the end. A column is
  * watched only until one of its values shows the decimal point, which in most files is the first.
+ * {@link RoundedNumbers} are judged only on request, since that takes a look at every cell.
  */
 final class CellWatch {
   /** A longer cell that has a point is left to the second reading. */
@@ -26,6 +28,7 @@ final class CellWatch {
   private final boolean[] doubtful;
   private final byte[] window = new byte[4096];
   private final byte[] cell = new byte[LONGEST];
+  private final @Nullable RoundedNumbers rounded;
   private int watchedColumns;
   private int column;
   private int length;
@@ -39,7 +42,8 @@ final class CellWatch {
   /**
    * @param shown the columns in which any piece of the load has seen a decimal point; thread-safe
    */
-  CellWatch(CsvFile file, Set<String> shown) {
+  CellWatch(CsvFile file, Set<String> shown, boolean judgesRounding) {
+    rounded = judgesRounding ? new RoundedNumbers(file.source, file.layout.fields()) : null;
     this.shown = shown;
     fields = file.layout.fields();
     delimiter = (byte) file.layout.delimiter();
@@ -64,21 +68,30 @@ final class CellWatch {
       }
     }
     for (int at = bytes.position();
-        at < bytes.limit() && (watchedColumns > 0 || watchesQuotes);
+        at < bytes.limit() && (readsCells() || watchesQuotes);
         at += window.length) {
       int count = Math.min(window.length, bytes.limit() - at);
       bytes.get(at, window, 0, count);
-      if (watchedColumns > 0 || quoted || new String(window, 0, count, ISO_8859_1).contains("\"")) {
+      if (readsCells() || quoted || new String(window, 0, count, ISO_8859_1).contains("\"")) {
         scan(count);
       }
     }
+  }
+
+  private boolean readsCells() {
+    return watchedColumns > 0 || rounded != null;
+  }
+
+  private boolean mayBeRounded() {
+    return rounded != null && rounded.follows(column);
   }
 
   private void scan(int count) {
     byte[] bytes = window;
     byte end = delimiter;
     for (int at = 0; at < count; at++) {
-      if (column >= watched.length || !watched[column]) {
+      if ((column >= watched.length || !watched[column])
+          && (length > 0 && cell[0] > '9' || !mayBeRounded())) {
         while (at < count - 1 && bytes[at] > '"' && bytes[at] != end) {
           at++;
         }
@@ -107,6 +120,12 @@ final class CellWatch {
   }
 
   private void endCell() {
+    if (rounded != null
+        && length > RoundedNumbers.KEPT_DIGITS
+        && cell[0] <= '9'
+        && mayBeRounded()) {
+      rounded.take(column, new String(cell, 0, length, UTF_8), 0);
+    }
     Field field =
         hasPoint && column < watched.length && watched[column] ? fields.get(column) : null;
     if (field != null) {
@@ -152,6 +171,6 @@ final class CellWatch {
         return true;
       }
     }
-    return maySwallow || endsAsInDos;
+    return maySwallow || endsAsInDos || rounded != null && rounded.areSuspected();
   }
 }

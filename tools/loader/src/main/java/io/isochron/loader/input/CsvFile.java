@@ -59,7 +59,6 @@ final class CsvFile {
         && (dialect.quotes() == null || dialect.quotes() == Dialect.Quotes.DOUBLED)
         && folders.isEmpty()
         && !layout.trim()
-        && !layout.mayBeRounded()
         && !layout.fields().contains(null)
         && pointIsUsual()
         && (dialect.asWritten() || LineStarts.canWatch(layout));

@@ -208,11 +208,6 @@ final class CsvHead {
         quotesAll &= row.quoted().get(i) || row.filled() == 0 && !hasNullRows;
       }
     }
-    RoundedNumbers rounded = new RoundedNumbers(source, fields);
-    if (!dialect.asWritten()) {
-      rows.forEach(rounded::take);
-      rounded.requireNone();
-    }
     if (padded && dialect.trim() == null) {
       notes.accept(
           source.name()
@@ -225,8 +220,7 @@ final class CsvHead {
         dialect.header() ? first.values() : List.of(),
         Objects.requireNonNullElse(dialect.trim(), padded),
         quotesAll && anyTyped,
-        hasNullRows,
-        rounded.areSuspected());
+        hasNullRows);
   }
 
   private static long lineAfter(Cells cells) {

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param quotesAll whether even numbers and dates are quoted, so that NULL may be written {@code
  *     ""}
  * @param hasNullRows whether a row of empty cells is one of NULLs, as in an export
- * @param mayBeRounded whether its first rows leave a doubt about {@link RoundedNumbers}
  */
 record CsvLayout(
     char delimiter,
@@ -24,8 +23,7 @@ record CsvLayout(
     List<String> header,
     boolean trim,
     boolean quotesAll,
-    boolean hasNullRows,
-    boolean mayBeRounded) {
+    boolean hasNullRows) {
 
   boolean emptyLineIsRow() {
     return hasNullRows && fields.size() == 1;

@@ -78,7 +78,11 @@ final class CsvRows implements Rows {
     for (int i = 0; i < Math.max(row.size(), layout.fields().size()); i++) {
       Field field = i < layout.fields().size() ? layout.fields().get(i) : null;
       if (field != null) {
-        values[count++] = value(row, i, field);
+        String value = value(row, i, field);
+        values[count++] = value;
+        if (value != null && !dialect.asWritten()) {
+          rounded.take(i, value, line);
+        }
       } else if (i < row.size() && !Cells.strip(row.get(i)).isEmpty() && !isLeftOut(i)) {
         throw SqlState.BAD_COPY_FORMAT.error(
             file.source.at(
@@ -89,7 +93,6 @@ final class CsvRows implements Rows {
     }
     if (!dialect.asWritten()) {
       lookalikes.check(row, values);
-      rounded.take(row);
     }
     return values;
   }

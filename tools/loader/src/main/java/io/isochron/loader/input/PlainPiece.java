@@ -144,7 +144,8 @@ record PlainPiece(
     try (Chunks chunks = new Chunks(source, firstChunk, progress)) {
       long digest = 0;
       LineStarts lines = watched == null ? null : new LineStarts(watched);
-      CellWatch watch = cells == null ? null : new CellWatch(cells.file, cells.shown);
+      CellWatch watch = cells == null ? null : new CellWatch(cells.file, cells.shown, false);
+      LongDigits digits = cells == null || cells.file.dialect.asWritten() ? null : new LongDigits();
       for (long at = firstChunk; at < to || at < endChunk; at = chunks.position()) {
         ByteBuffer chunk = chunks.next();
         int length = chunk.limit();
@@ -152,9 +153,11 @@ record PlainPiece(
           break;
         }
         digest = at < endChunk ? chunks.digest() : digest;
-        chunk
-            .limit(Math.clamp(to - at, 0, length))
-            .position(Math.clamp(from - at, 0, chunk.limit()));
+        narrow(chunk, at);
+        if (digits != null && digits.areIn(chunk)) {
+          digits = null;
+          watch = closerWatch(requireNonNull(cells), at);
+        }
         if (lines != null && lines.suspects(chunk)) {
           throw new NotPlain(source.name());
         }
@@ -172,6 +175,24 @@ record PlainPiece(
       }
       return digest;
     }
+  }
+
+  /** Leaves what is this piece's of a chunk that begins at an offset. */
+  private ByteBuffer narrow(ByteBuffer chunk, long at) {
+    return chunk
+        .limit(Math.clamp(to - at, 0, chunk.limit()))
+        .position(Math.clamp(from - at, 0, chunk.limit()));
+  }
+
+  /** One that judges long numbers too, and has seen the chunks before an offset. */
+  private CellWatch closerWatch(Watching cells, long before) {
+    CellWatch watch = new CellWatch(cells.file, cells.shown, true);
+    try (Chunks again = new Chunks(source, firstChunk, _ -> {})) {
+      for (long at = firstChunk; at < before; at += Chunks.BYTES) {
+        watch.take(narrow(again.next(), at));
+      }
+    }
+    return watch;
   }
 
   @Override

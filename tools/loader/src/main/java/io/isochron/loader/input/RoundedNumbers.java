@@ -3,9 +3,7 @@ package io.isochron.loader.input;
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
-import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,14 +11,18 @@ import org.jspecify.annotations.Nullable;
  * ends otherwise clears its column; other values say nothing.
  */
 final class RoundedNumbers {
-  private static final int SHORTEST = 17;
-  private static final Pattern LONG = Pattern.compile("[1-9]\\d+");
-  private static final Pattern ROUNDED = Pattern.compile("\\d{15}0+");
+  static final int KEPT_DIGITS = 15;
+
+  /** One in ten ids ends in a zero, so that alone is no evidence. */
+  private static final int LEAST_ZEROS = 2;
 
   private static final class Column {
     boolean isCleared;
-    long rounded;
+    @Nullable String first;
     long firstLine;
+
+    /** After the kept digits. A number that comes again shows nothing new. */
+    long zeros;
 
     /** Whether some number uses its 14th or 15th digit, as a round amount would not. */
     boolean isFull;
@@ -35,37 +37,73 @@ final class RoundedNumbers {
     this.fields = fields;
     columns = new Column[fields.size()];
     for (int i = 0; i < columns.length; i++) {
-      Field field = fields.get(i);
       columns[i] = new Column();
-      columns[i].isCleared = field == null || field.type().kind() == DataType.Kind.DOUBLE;
+      columns[i].isCleared = !mayHoldIds(fields.get(i));
     }
   }
 
-  void take(Cells row) {
-    for (int i = 0; i < Math.min(row.size(), columns.length); i++) {
-      Column column = columns[i];
-      if (column.isCleared || row.get(i).length() < SHORTEST) {
-        continue;
-      }
-      String cell = Cells.strip(row.get(i));
-      if (cell.length() >= SHORTEST && cell.charAt(0) <= '9' && LONG.matcher(cell).matches()) {
-        column.isCleared = !ROUNDED.matcher(cell).matches();
-        column.isFull |= !cell.startsWith("00", 13);
-        column.firstLine = column.rounded++ == 0 ? row.line() : column.firstLine;
+  private static boolean mayHoldIds(@Nullable Field field) {
+    return field != null
+        && (TableColumns.isText(field)
+            || TableColumns.isJson(field)
+            || field.type().kind() == DataType.Kind.BIGINT
+            || field.type().kind() == DataType.Kind.DECIMAL);
+  }
+
+  boolean follows(int index) {
+    return index < columns.length && !columns[index].isCleared;
+  }
+
+  /** Takes a value as COPY would read it. */
+  void take(int index, String value, long line) {
+    if (!follows(index) || value.length() <= KEPT_DIGITS) {
+      return;
+    }
+    String digits = digitsOf(Cells.strip(value));
+    if (digits.length() > KEPT_DIGITS) {
+      Column column = columns[index];
+      column.isCleared = skip(digits, KEPT_DIGITS, '0') < digits.length();
+      column.isFull |= !digits.startsWith("00", KEPT_DIGITS - 2);
+      column.zeros += digits.equals(column.first) ? 0 : digits.length() - KEPT_DIGITS;
+      if (column.first == null) {
+        column.first = digits;
+        column.firstLine = line;
       }
     }
   }
 
-  /** Whether further rows could show that a column is rounded whose numbers so far look so. */
+  /** Those of a whole number, without what a cell's format adds. Empty for any other value. */
+  private static String digitsOf(String value) {
+    int start = skip(value, value.startsWith("-") || value.startsWith("+") ? 1 : 0, '0');
+    int end = skip(value, start, '9');
+    int rest = value.startsWith(".", end) ? skip(value, end + 1, '0') : end;
+    return rest == value.length() ? value.substring(start, end) : "";
+  }
+
+  /** Where the digits up to {@code highest} end. */
+  private static int skip(String text, int from, char highest) {
+    int at = from;
+    while (at < text.length() && text.charAt(at) >= '0' && text.charAt(at) <= highest) {
+      at++;
+    }
+    return at;
+  }
+
+  /** Whether some column is rounded, or further rows could show that. */
   boolean areSuspected() {
-    return Arrays.stream(columns).anyMatch(it -> !it.isCleared && it.isFull);
+    for (Column column : columns) {
+      if (!column.isCleared && column.isFull) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void requireNone() {
     for (int i = 0; i < columns.length; i++) {
       Column column = columns[i];
       Field field = fields.get(i);
-      if (field != null && !column.isCleared && column.isFull && column.rounded > 1) {
+      if (field != null && !column.isCleared && column.isFull && column.zeros >= LEAST_ZEROS) {
         throw SqlState.BAD_COPY_FORMAT.error(
             source.at(
                 "line " + column.firstLine,

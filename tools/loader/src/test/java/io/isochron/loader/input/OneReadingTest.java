@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In the files here, a tilde ends a line and an ampersand a file. */
 class OneReadingTest {
@@ -76,6 +75,8 @@ class OneReadingTest {
       code,least~Aral,1~Total,7~Esso,2                    | Aral 1.00~Total 7.00~Esso 2.00
       code,least~Aral,1~Total Cargo,7                     | Aral 1.00~Total Cargo 7.00
       code,least~SUM-1,1~SUM-2,7                          | SUM-1 1.00~SUM-2 7.00
+      code~4111111111111110~4111111111111110              | 4111111111111110~4111111111111110
+      code~1799557206123000~1799557206124000              | 1799557206123000~1799557206124000
       sscc,least~340123000000000001,1.5E+3~7,1.23456E+04  | 340123000000000001 1500.00~7 12345.60
       """)
   void whatHasOneReadingIsLoaded(String files, String rows) throws Exception {
@@ -127,6 +128,10 @@ class OneReadingTest {
       sscc;code~3,40123E+17;HAM                        | line 2
       code,name~1.23457E+11,HAM                        | line 2
       sscc,code~340123450000011000,a~340123450000012000,b | line 2
+      code~4111111111111110~5500005555555550           | line 2
+      code~00340123456789012000                        | line 2
+      sscc~-340123456789012000.00                      | line 2
+      sscc;id~340 123 456 789 012 000;1                | line 2
       """)
   void whatOnlyLooksLikeDataIsRefusedUnlessItIsMeant(String files, String place) throws Exception {
     assertThatThrownBy(() -> load(files, "", false)).hasMessageContainingAll(place, "--as-written");
@@ -148,12 +153,23 @@ class OneReadingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a file whose first rows raise no doubt is sent unread",
-      withExceptions = AssertionError.class)
   void soAreTheyIfTheFirstRowsHaveNone() {
     String file = "id,code~1,~2,~3,~4,~5,~6,340123456789012000~7,340123456789013000";
     assertThatThrownBy(() -> load(file, "", false)).hasMessageContaining("end in zeros");
+  }
+
+  /** The numbers lie at every alignment, and across the end of a chunk. */
+  @Test
+  void soAreTheyAnywhereInALargeFileAndRealOnesLeaveItUnread() throws Exception {
+    String rows = "1,a,b~".repeat(Chunks.BYTES / 6 - 12);
+    for (int shift = 0; shift < 70; shift++) {
+      String start = "id,code,name~1,a,b" + "b".repeat(shift) + "~" + rows;
+      String rounded = start + "2,4111111111111110,4111111111111111~3,5500005555555550,c~";
+      assertThatThrownBy(() -> load(rounded, "", false))
+          .hasMessageContainingAll("column code", "end in zeros");
+      String real = rounded.replaceFirst("~1,a,", "~1,4111111111111111,");
+      assertThat(Reading.of(TABLE, files(real), Dialect.of(true)).tidied()).isFalse();
+    }
   }
 
   @Test
