@@ -55,9 +55,12 @@ Debezium 3.7.1 has a placeholder for arrays of text, JSON, UUID, bytes, dates, I
 A NULL for a JSON column with no schema, or beside an old row that has NULL too, is usually just that. Treating it like the first pair would stop every user of `REPLICA IDENTITY FULL` who lacks `SELECT` or compacts. So `NullArrays` stores it, unless the row
 has an array there, which under `FULL` it cannot.
 
-The last delta's time does not show a lag, since an ingest that is days behind still commits. `Backlog` keeps the last time by which all was applied, and a label stores it once it is a minute old. Records' timestamps would not do for that: producers set them.
+The last delta's time does not show a lag, since an ingest that is days behind still commits. `Backlog` keeps the last time by which all was applied, and a label stores it with the next rows once the stored one is a minute old, or an eighth of the retention. Records' timestamps would not do for that: producers set them.
 
-Left: an ingest that may not read the topic's settings cannot know how long a tombstone stays, and can miss one. Refusing every gap would refuse every topic with transactions, whose markers are gaps too. And an update with an old row is not checked without `SELECT`, or after compaction.
+At first an ingest that may not read the topic's settings passed every gap, since transactions' markers are gaps too, and an update with an old row was not checked without `SELECT` or after compaction. Both now stop:
+see [the one](bugs/ingest-misses-delete-unawares.md) and [the other](bugs/debezium-unlogged-key-change.md).
+
+A `TRUNCATE` that Debezium skips, and a NaN that it sends as NULL, leave no mark. A later create of a key that the table has would hint at the first. But deferrable keys, old repeats and a table that was loaded ahead of its topic give the same, so that is not built.
 
 ## Tests
 

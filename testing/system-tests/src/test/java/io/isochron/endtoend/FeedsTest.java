@@ -670,8 +670,9 @@ class FeedsTest extends OnCluster {
     produce(
         List.of(
             update.apply(2, "\"other\""), update.apply(2, UNLOGGED), update.apply(1, UNLOGGED)));
-    assertThat(ingestEvents("stale").failed()).contains("--immediate-keys");
-    String ingest = "ingest stale --from kafka:/stale --format debezium --once --immediate-keys";
+    assertThat(ingestEvents("stale", "--plain-identity").failed()).contains("--immediate-keys");
+    String ingest =
+        "ingest stale --from kafka:/stale --format debezium --once --immediate-keys --plain-identity";
     for (int runs = 0; runs < 2; runs++) {
       assertThat(run(ingest).failed()).contains("offset 8", "compacted", "REPLICA IDENTITY FULL");
     }
@@ -712,6 +713,19 @@ class FeedsTest extends OnCluster {
     assertThat(first.number("SELECT count(*) FROM lapsed")).isEqualTo(2);
     run(ingest + " --skip 0:3-4").succeeded();
     assertThat(first.number("SELECT count(*) FROM lapsed")).isEqualTo(4);
+
+    first.run("CREATE TABLE renewed (id INT PRIMARY KEY)");
+    String renew = "ingest renewed --from kafka:/lapsed";
+    Process running = start(renew);
+    awaitRows(running, "renewed", 4);
+    try (var producer = producer(Map.of("transactional.id", "lapsed"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("lapsed", "{\"id\":2}", null)).get();
+      producer.abortTransaction();
+    }
+    assertThat(running.waitFor()).isOne();
+    assertThat(run(renew + " --once").failed()).contains("offset 6", "delete.retention.ms");
   }
 
   /** Until a topic's first partition has so many offsets, none of them in an open transaction. */
@@ -752,6 +766,30 @@ class FeedsTest extends OnCluster {
     assertThat(first.rows("SELECT id FROM indexed ORDER BY id")).containsExactly("0", "1");
   }
 
+  /** Such a source logs no old row if the index's columns stay, and else no old key. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "rekeyed | u | after                                 | 2",
+        "recoded | u | before':{'id':0,'body':'OSL'},'after | 2",
+        "zeroed  | d | before                                | 0"
+      })
+  void aKeyThatTheSourceHasNotLoggedLeavesNoRowBehind(String name, String op, String member, int id)
+      throws Exception {
+    first.run("CREATE TABLE %s (id INT PRIMARY KEY, body TEXT)".formatted(name));
+    BiFunction<Integer, String, ProducerRecord<String, String>> keyed =
+        (key, event) -> new ProducerRecord<>(name, 0, "{\"id\":" + key + "}", event);
+    produce(
+        List.of(
+            keyed.apply(1, EVENT.formatted("c", "after", 1, "\"OSL\"", 1)),
+            keyed.apply(1, EVENT.formatted("u", "after", 1, "\"\"", 2)),
+            keyed.apply(id, EVENT.formatted(op, member.replace('\'', '"'), id, "\"\"", 3))));
+    assertThat(ingestEvents(name).failed()).contains("offset 2", "USING INDEX", "--plain-identity");
+    assertThat(first.rows("SELECT id FROM " + name)).containsExactly("1");
+    ingestEvents(name, "--plain-identity").succeeded();
+  }
+
   @Test
   void aUserWhoMayOnlyWriteKeepsLargeValuesThroughUpdates() throws Exception {
     first.run(
@@ -765,8 +803,10 @@ class FeedsTest extends OnCluster {
             EVENT.formatted("c", "after", 1, "\"x\"", 0),
             EVENT.formatted("u", "after", 1, UNLOGGED, 1),
             EVENT.formatted("d", "before", 0, "\"x\"", 2)));
-    assertThat(
-            runAs("unread", "ingest unread --from kafka:/unread --format debezium --once").failed())
+    String ingest = "ingest unread --from kafka:/unread --format debezium --once";
+    assertThat(runAs("unread", ingest).failed())
+        .contains("offset 1", "grant this user SELECT", "--plain-identity");
+    assertThat(runAs("unread", ingest + " --plain-identity").failed())
         .contains("offset 2", "grant this user SELECT");
     assertThat(first.rows("TABLE unread")).containsExactly("1,x");
   }

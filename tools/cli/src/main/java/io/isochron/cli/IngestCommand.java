@@ -72,6 +72,11 @@ final class IngestCommand implements Callable<Integer> {
   boolean hasImmediateKeys;
 
   @Option(
+      names = "--plain-identity",
+      description = "Says that REPLICA IDENTITY at Debezium's source is DEFAULT or FULL.")
+  boolean hasPlainIdentity;
+
+  @Option(
       names = "--interval",
       paramLabel = "TIME",
       description = "How long a record waits for others to share its delta. The default is 500ms.")
@@ -109,7 +114,8 @@ final class IngestCommand implements Callable<Integer> {
             format,
             columns,
             ignoresUnknown,
-            new Ingest.Connector(decimals, bytes, sendsNulls, hasFlatArrays, hasImmediateKeys),
+            new Ingest.Connector(
+                decimals, bytes, sendsNulls, hasFlatArrays, hasImmediateKeys, hasPlainIdentity),
             TimeSpan.parse(interval),
             mostRecords,
             skips.stream().map(Ingest.Skip::parse).toList(),

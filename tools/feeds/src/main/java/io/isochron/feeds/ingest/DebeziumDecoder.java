@@ -38,6 +38,7 @@ final class DebeziumDecoder implements Decoder {
   private final LineBuilder line;
   private final DebeziumValues values;
   private final boolean hasImmediateKeys;
+  private final boolean hasPlainIdentity;
   private final Envelope.Reader envelopes = new Envelope.Reader();
 
   // Of the last row's columns that Debezium may have no placeholder for, those that were given
@@ -49,6 +50,7 @@ final class DebeziumDecoder implements Decoder {
     this.line = line;
     values = new DebeziumValues(connector);
     hasImmediateKeys = connector.hasImmediateKeys();
+    hasPlainIdentity = connector.hasPlainIdentity();
   }
 
   @Override
@@ -74,18 +76,38 @@ final class DebeziumDecoder implements Decoder {
       return Line.passing(record.partition(), record.offset());
     }
     Line read = change(record, envelope);
-    return read.of(RowEvent.of(record, envelope, line.keyValues(), nullArrays(record, envelope)));
+    String key = line.keyValues();
+    NullArrays nullArrays = nullArrays(record, envelope);
+    boolean lacksOldKey =
+        !hasPlainIdentity && !key.isEmpty() && lacksOldKey(record.value(), envelope, read, key);
+    return read.of(RowEvent.of(record, envelope, key, nullArrays, lacksOldKey));
+  }
+
+  /** For the row that was read last, which it may replace by the old one. */
+  private boolean lacksOldKey(byte[] value, Envelope envelope, Line read, String key)
+      throws IOException {
+    boolean mayBeMadeUp = line.anyKeyValue(DoubtfulKey::isFiller);
+    if (!envelope.op.equals("u")) {
+      return envelope.op.equals("d") && mayBeMadeUp && read.doubtfulKey() == null;
+    }
+    if (envelope.before < 0 || mayBeMadeUp) {
+      return true;
+    }
+    readRow(value, envelope, Part.OLD_KEY);
+    return !key.equals(line.keyValues());
   }
 
   /** For the row that was read last. */
   private NullArrays nullArrays(ConsumerRecord<byte[], byte[]> record, Envelope envelope)
       throws IOException {
     Set<Field> doubted = new HashSet<>();
+    boolean isWhole = envelope.before >= 0 && hasPlainIdentity;
     // After compaction the row may well be older than the event's old one.
+    boolean mayBeStale = has(record, Compaction.IN_DOUBT);
     if (envelope.op.equals("u")
         && !nulls.isEmpty()
         && !line.keyValues().isEmpty()
-        && (envelope.before < 0 || !has(record, Compaction.IN_DOUBT))) {
+        && !(isWhole && mayBeStale)) {
       doubted.addAll(nulls);
     }
     if (!doubted.isEmpty() && envelope.before >= 0) {
@@ -99,9 +121,12 @@ final class DebeziumDecoder implements Decoder {
         }
       }
     }
+    if (!doubted.isEmpty() && mayBeStale) {
+      throw SqlState.NOT_SUPPORTED.error(NullArrays.AFTER_GAP);
+    }
     return doubted.isEmpty() && arrays.isEmpty()
         ? NullArrays.NONE
-        : new NullArrays(doubted, Set.copyOf(arrays), !doubted.isEmpty() && envelope.before < 0);
+        : new NullArrays(doubted, Set.copyOf(arrays), !doubted.isEmpty() && !isWhole);
   }
 
   /** For a tombstone. */

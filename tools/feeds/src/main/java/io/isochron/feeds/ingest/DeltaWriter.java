@@ -194,6 +194,7 @@ final class DeltaWriter {
             it ->
                 it.doubtfulKey() == null
                     && it.unlogged() == null
+                    && !UnknownRows.needsRow(it)
                     && NullArrays.of(it).doubted().isEmpty())) {
       return null;
     }
@@ -203,6 +204,7 @@ final class DeltaWriter {
           .filter(
               it ->
                   it.doubtfulKey() != null
+                      || UnknownRows.needsRow(it)
                       || NullArrays.of(it).needsCheck()
                       || it.unlogged() != null
                           && (it.keyChange() != null || !it.unlogged().nulls().isEmpty()))
@@ -210,7 +212,9 @@ final class DeltaWriter {
           .map(
               it ->
                   BadRecord.unfit(
-                      it, "it has to be compared with the table's rows, so grant this user SELECT"))
+                      it,
+                      "it has to be compared with the table's rows, so grant this user SELECT"
+                          + otherWayOut(it)))
           .orElse(null);
     }
     for (Line line : run) {
@@ -223,10 +227,21 @@ final class DeltaWriter {
       return BadRecord.unfit(first, NullArrays.REFUSAL);
     }
     List<Line> partial = run.stream().filter(it -> it.unlogged() != null).toList();
-    return hasRowsOf(connection, partial)
-        ? null
-        : BadRecord.unfit(
-            partial.getFirst(), requireNonNull(partial.getFirst().unlogged()).refusal());
+    if (!hasRowsOf(connection, partial)) {
+      return BadRecord.unfit(
+          partial.getFirst(), requireNonNull(partial.getFirst().unlogged()).refusal());
+    }
+    return UnknownRows.areAmong(connection, table, run)
+        ? BadRecord.unfit(first, UnknownRows.REFUSAL)
+        : null;
+  }
+
+  /** For a line that cannot be compared. */
+  private static String otherWayOut(Line line) {
+    boolean hasOldRow = line.event() != null && line.event().before() != 0;
+    return UnknownRows.needsRow(line) || hasOldRow && NullArrays.of(line).needsCheck()
+        ? ", or " + UnknownRows.WAY_OUT
+        : "";
   }
 
   private boolean hasRowsOf(WireConnection connection, List<Line> partial) throws SQLException {

@@ -45,13 +45,15 @@ public record Ingest(
    * @param sendsNulls whether a NULL comes as such, and never as its column's default
    * @param hasFlatArrays whether no array of the source has several dimensions
    * @param hasImmediateKeys whether the source's primary key is not deferrable
+   * @param hasPlainIdentity whether its REPLICA IDENTITY is DEFAULT or FULL
    */
   public record Connector(
       @Nullable DecimalSpelling decimals,
       @Nullable ByteSpelling bytes,
       boolean sendsNulls,
       boolean hasFlatArrays,
-      boolean hasImmediateKeys) {}
+      boolean hasImmediateKeys,
+      boolean hasPlainIdentity) {}
 
   /** How Debezium writes bytes as a string. */
   public enum ByteSpelling {

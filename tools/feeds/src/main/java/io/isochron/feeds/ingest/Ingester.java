@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -113,18 +114,15 @@ public final class Ingester {
       throws SQLException {
     Position position = storedPosition(reader, layout, table);
     long appliedMillis = link.retrying(position::appliedMillis);
-    long tombstoneMillis = table.key().isEmpty() ? Long.MAX_VALUE : admin.tombstoneMillis();
-    long behindSince = position.of(Fact.BEHIND).getFirst();
-    long since = behindSince == 0 ? appliedMillis : Math.min(behindSince, appliedMillis);
+    long since = levelSince(position, appliedMillis);
     ExpiredDeletes expired =
-        new ExpiredDeletes(ingest.topic().name(), ingest.skips(), tombstoneMillis);
-    expired.requireNone(admin, layout, position.of(Fact.OFFSETS), since);
-    Backlog backlog =
-        new Backlog(
-            since,
-            System::currentTimeMillis,
-            tombstoneMillis == Long.MAX_VALUE ? List::of : reader::latest);
-    backlog.applied(position.of(Fact.OFFSETS));
+        new ExpiredDeletes(
+            ingest.topic().name(),
+            ingest.skips(),
+            table.key().isEmpty() ? () -> OptionalLong.of(Long.MAX_VALUE) : admin::tombstoneMillis);
+    expired.lookAhead(admin, layout, position.of(Fact.OFFSETS), since);
+    Backlog backlog = new Backlog(since, System::currentTimeMillis, reader::latest);
+    backlog.applied(position.of(Fact.OFFSETS), expired.tombstoneMillis());
     reader.seek(position.of(Fact.OFFSETS), position.of(Fact.EPOCHS), ingest.skips());
     spare = List.of();
     List<Long> end = ingest.stopsAtEnd() ? reader.latest() : List.of(Long.MAX_VALUE);
@@ -137,8 +135,15 @@ public final class Ingester {
     Supplier<List<ConsumerRecord<byte[], byte[]>>> poll =
         () -> {
           List<ConsumerRecord<byte[], byte[]>> records = compaction.marked(reader.poll(POLL));
-          expired.requireNoneBefore(records, backlog.behindSince(), reader::since);
+          expired.requireNoneIn(Gap.before(records), backlog.since(), reader::since);
           return isDebezium() ? repeats.marked(records) : records;
+        };
+    Supplier<List<Line>> passed =
+        () -> {
+          List<Gap> gaps = reader.passed();
+          expired.requireNoneIn(gaps, backlog.since(), reader::since);
+          compaction.sawGapsIn(gaps.stream().map(Gap::partition).toList());
+          return gaps.stream().map(Gap::passing).toList();
         };
     DeltaWriter writer = new DeltaWriter(link, table, position, progress);
     OldRows oldRows = new OldRows(link, table, position);
@@ -149,13 +154,15 @@ public final class Ingester {
     Outcome outcome;
     try {
       while (!atEnd) {
-        List<CompletableFuture<Decoded>> parts =
-            gather(reader, poll, compaction, table, end, writing);
+        List<CompletableFuture<Decoded>> parts = gather(reader, poll, passed, table, end, writing);
         if (!(await(writing) instanceof Outcome.Saved)
             || !admin.layout().equals(Optional.of(layout))) {
           break;
         }
-        backlog.applied(position.of(Fact.OFFSETS));
+        long tombstoneMillis = expired.tombstoneMillis();
+        backlog.applied(position.of(Fact.OFFSETS), tombstoneMillis);
+        long stored = position.of(Fact.BEHIND).getFirst();
+        long level = parts.isEmpty() ? stored : backlog.toStore(stored, tombstoneMillis);
         Map<Fact, List<Long>> facts =
             Map.of(
                 Fact.EPOCHS,
@@ -163,7 +170,7 @@ public final class Ingester {
                 Fact.DOUBTS,
                 compaction.doubtedBefore(),
                 Fact.BEHIND,
-                Collections.nCopies(layout.partitions(), backlog.behindSince()));
+                Collections.nCopies(layout.partitions(), level));
         writing = begin(() -> write(table, writer, facts, rows, parts));
         atEnd = spare.isEmpty() && reader.hasReached(end);
         if (atEnd && await(writing) instanceof Outcome.Saved && !keyChanges.hasWrittenAll()) {
@@ -188,6 +195,12 @@ public final class Ingester {
       }
     }
     return false;
+  }
+
+  /** As in {@link Backlog}, from what an earlier ingest has stored. */
+  private static long levelSince(Position position, long appliedMillis) {
+    long stored = position.of(Fact.BEHIND).getFirst();
+    return appliedMillis == 0 ? 0 : stored != 0 ? stored : appliedMillis - Backlog.SLACK_MILLIS;
   }
 
   private Layout awaitTopic(TopicAdmin admin) {
@@ -234,7 +247,7 @@ public final class Ingester {
   private List<CompletableFuture<Decoded>> gather(
       TopicReader reader,
       Supplier<List<ConsumerRecord<byte[], byte[]>>> poll,
-      Compaction compaction,
+      Supplier<List<Line>> passed,
       TargetTable table,
       List<Long> end,
       FutureTask<Outcome> writing)
@@ -264,9 +277,10 @@ public final class Ingester {
       }
     }
     if (spare.isEmpty()) {
-      List<Line> passed = reader.passed();
-      compaction.sawGapsIn(passed.stream().map(Line::partition).toList());
-      parts.add(CompletableFuture.completedFuture(new Decoded(passed, null)));
+      List<Line> lines = passed.get();
+      if (!lines.isEmpty()) {
+        parts.add(CompletableFuture.completedFuture(new Decoded(lines, null)));
+      }
     }
     return parts;
   }

@@ -19,13 +19,18 @@ import java.util.stream.Gatherers;
  *
  * @param doubted the columns that an update gives NULL, and no old value
  * @param given those that the event gives an array
- * @param needsCheck whether it has no old row at all, and so is surely not of REPLICA IDENTITY FULL
+ * @param needsCheck unless the event is known to be of REPLICA IDENTITY FULL
  */
 record NullArrays(Set<Field> doubted, Set<Field> given, boolean needsCheck) {
   static final NullArrays NONE = new NullArrays(Set.of(), Set.of(), false);
 
   static final String REFUSAL =
       "it gives NULL and no old value for an array that the row has, as Debezium also does for a large one that was left alone; give the source REPLICA IDENTITY FULL, and copy the row yourself";
+
+  static final String AFTER_GAP =
+      "it gives NULL and no old value for what may be a large array that was left alone, and "
+          + Unlogged.COMPACTED
+          + "; give the source REPLICA IDENTITY FULL and ingest --plain-identity, and copy the row yourself if the source did not have that yet";
 
   static NullArrays of(Line line) {
     return line.event() == null ? NONE : line.event().arrays();

@@ -23,7 +23,7 @@ final class Position {
     EPOCHS("/epochs"),
     /** As in {@link Compaction#doubtedBefore}. */
     DOUBTS("/doubts"),
-    /** As in {@link Backlog#behindSince}, and alike for all partitions. */
+    /** As in {@link Backlog#toStore}, and alike for all partitions. */
     BEHIND("/behind");
 
     private final String mark;

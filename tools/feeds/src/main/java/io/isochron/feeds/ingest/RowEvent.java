@@ -9,6 +9,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * @param key as {@link LineBuilder#keyValues} gives it
  * @param transaction as in {@link SourcePlace}, like the next two
  * @param before the hash of the old row as it was sent; 0 for none
+ * @param lacksOldKey whether the row may have had another key, as in {@link UnknownRows}
  */
 record RowEvent(
     Kind kind,
@@ -18,7 +19,8 @@ record RowEvent(
     long lsn,
     long before,
     long after,
-    NullArrays arrays) {
+    NullArrays arrays,
+    boolean lacksOldKey) {
   /** What the source did. */
   enum Kind {
     CREATE,
@@ -30,7 +32,11 @@ record RowEvent(
   }
 
   static RowEvent of(
-      ConsumerRecord<byte[], byte[]> record, Envelope envelope, String key, NullArrays arrays)
+      ConsumerRecord<byte[], byte[]> record,
+      Envelope envelope,
+      String key,
+      NullArrays arrays,
+      boolean lacksOldKey)
       throws IOException {
     Kind kind =
         switch (envelope.op) {
@@ -45,7 +51,7 @@ record RowEvent(
     SourcePlace place =
         envelope.op.equals("r") || key.isEmpty() ? null : SourcePlace.of(record.value(), envelope);
     return place == null
-        ? new RowEvent(kind, key, 0, 0, 0, 0, 0, arrays)
+        ? new RowEvent(kind, key, 0, 0, 0, 0, 0, arrays, lacksOldKey)
         : new RowEvent(
             kind,
             key,
@@ -54,10 +60,11 @@ record RowEvent(
             place.lsn(),
             envelope.beforeHash,
             envelope.afterHash,
-            arrays);
+            arrays,
+            lacksOldKey);
   }
 
   static RowEvent ofTombstone(String key) {
-    return new RowEvent(Kind.DELETE, key, 0, 0, 0, 0, 0, NullArrays.NONE);
+    return new RowEvent(Kind.DELETE, key, 0, 0, 0, 0, 0, NullArrays.NONE, false);
   }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
@@ -51,15 +52,16 @@ final class TopicAdmin implements AutoCloseable {
     return settings().map(TopicAdmin::compacts).orElse(true);
   }
 
-  /** How long a tombstone stays; for ever, unless this user can see that the topic is compacted. */
-  long tombstoneMillis() {
+  /** How long a tombstone stays, which may be for ever. Nothing if this user may not see that. */
+  OptionalLong tombstoneMillis() {
     return settings()
         .map(
             it ->
                 compacts(it)
                     ? Long.parseLong(it.get("delete.retention.ms").value())
                     : Long.MAX_VALUE)
-        .orElse(Long.MAX_VALUE);
+        .map(OptionalLong::of)
+        .orElse(OptionalLong.empty());
   }
 
   private static boolean compacts(Config settings) {

@@ -272,19 +272,19 @@ final class TopicReader implements AutoCloseable {
   }
 
   /**
-   * Lines for the offsets after the last records that hold none, such as the ends of transactions.
-   * Were they not stored, their deletion would look like a loss.
+   * The offsets after the last records that hold none, such as the ends of transactions. Were they
+   * not stored, their deletion would look like a loss.
    */
-  List<Line> passed() {
-    List<Line> lines = new ArrayList<>();
+  List<Gap> passed() {
+    List<Gap> gaps = new ArrayList<>();
     for (Partition partition : partitions) {
       long position = position(partition);
       if (partition.fetched.isEmpty() && position > partition.given) {
-        lines.add(Line.passing(partition.name.partition(), position - 1));
+        gaps.add(new Gap(partition.name.partition(), partition.given, position - 1));
         partition.given = position;
       }
     }
-    return lines;
+    return gaps;
   }
 
   boolean hasReached(List<Long> offsets) {

@@ -31,7 +31,7 @@ class DebeziumTest {
           List.of(),
           RowTies.NONE);
 
-  private Ingest.Connector connector = new Ingest.Connector(null, null, false, false, false);
+  private Ingest.Connector connector = new Ingest.Connector(null, null, false, false, false, false);
 
   /** Its line, or why it is refused. Apostrophes stand for quotes. */
   private String outcome(String key, @Nullable String value, String... headers) {
@@ -65,9 +65,9 @@ class DebeziumTest {
     assertThat(created(schema, "'raw':'deadbeef'")).contains("--bytes");
     assertThat(created("", "'raw':'deadbeef'")).contains("--bytes");
     assertThat(created("", "'raw':'3q2+7w=='")).isEqualTo("1,\\xdeadbeef,0");
-    connector = new Ingest.Connector(null, Ingest.ByteSpelling.HEX, false, false, false);
+    connector = new Ingest.Connector(null, Ingest.ByteSpelling.HEX, false, false, false, false);
     assertThat(created(schema, "'raw':'deadbeef'")).isEqualTo("1,\\xdeadbeef,0");
-    connector = new Ingest.Connector(null, Ingest.ByteSpelling.BASE64, false, false, false);
+    connector = new Ingest.Connector(null, Ingest.ByteSpelling.BASE64, false, false, false, false);
     assertThat(created(schema, "'raw':'3q2-7w=='")).isEqualTo("1,\\xdeadbeef,0");
   }
 
@@ -87,7 +87,7 @@ class DebeziumTest {
     assertThat(created(schema + true, "'n':5")).contains("replace.null.with.default");
     assertThat(created(schema + true, "'n':6")).isEqualTo("1,6,0");
     assertThat(created(schema + false, "'n':5")).isEqualTo("1,5,0");
-    connector = new Ingest.Connector(null, null, true, false, false);
+    connector = new Ingest.Connector(null, null, true, false, false, false);
     assertThat(created(schema + true, "'n':5")).isEqualTo("1,5,0");
   }
 
@@ -134,10 +134,21 @@ class DebeziumTest {
     assertThat(arraysOf("'op':'u'", "null").needsCheck()).isTrue();
     NullArrays byIndex = arraysOf("'op':'u','before':{'id':1,'n':2,'doc':null}", "null");
     assertThat(byIndex.doubted()).hasSize(1);
-    assertThat(byIndex.needsCheck()).isFalse();
+    assertThat(byIndex.needsCheck()).isTrue();
     assertThat(arraysOf("'op':'u','before':{'id':1,'doc':[1]}", "null").doubted()).isEmpty();
     assertThat(arraysOf("'op':'c'", "null").doubted()).isEmpty();
     assertThat(arraysOf("'op':'c'", "[1]").given()).hasSize(1);
+  }
+
+  @Test
+  void afterAGapSuchANullIsStoredOnlyIfTheOldRowIsKnownToBeWhole() {
+    String bare = "{'op':'u','after':{'id':1,'doc':null}}";
+    String withOldRow = "{'op':'u','before':{'id':1,'doc':null},'after':{'id':1,'doc':null}}";
+    connector = new Ingest.Connector(null, null, false, false, true, false);
+    assertThat(outcome("{'id':1}", withOldRow, Compaction.IN_DOUBT)).contains("--plain-identity");
+    connector = new Ingest.Connector(null, null, false, false, true, true);
+    assertThat(outcome("{'id':1}", withOldRow, Compaction.IN_DOUBT)).isEqualTo("1,,0");
+    assertThat(outcome("{'id':1}", bare, Compaction.IN_DOUBT)).contains("IDENTITY FULL");
   }
 
   private NullArrays arraysOf(String head, String doc) {
@@ -159,7 +170,7 @@ class DebeziumTest {
         "'field':'doc','type':'array','items':{'name':'io.debezium.time.MicroTimestamp'}";
     assertThat(created(moments, "'doc':null")).contains("--flat-arrays");
     assertThat(created("", "'days':[null,0]")).contains("1970-01-01");
-    connector = new Ingest.Connector(null, null, false, true, false);
+    connector = new Ingest.Connector(null, null, false, true, false, false);
     assertThat(created("", "'days':[null]")).isEqualTo("1,{NULL},0");
     assertThat(created("", "'days':null")).isEqualTo("1,,0");
   }

@@ -36,7 +36,8 @@ class DecodersTest {
   private final Decoder json = new JsonDecoder(new LineBuilder(TABLE, false));
   private final Decoder debezium =
       new DebeziumDecoder(
-          new LineBuilder(TABLE, false), new Ingest.Connector(null, null, false, false, false));
+          new LineBuilder(TABLE, false),
+          new Ingest.Connector(null, null, false, false, false, false));
 
   /** Apostrophes stand for quotes. */
   private static Decoder.Decoded decode(Decoder decoder, String value) {
@@ -132,7 +133,7 @@ class DecodersTest {
     try (JsonParser parser = JsonDecoder.JSON.createParser("[1000]")) {
       parser.nextToken();
       DebeziumValues values =
-          new DebeziumValues(new Ingest.Connector(null, null, false, false, false));
+          new DebeziumValues(new Ingest.Connector(null, null, false, false, false, false));
       return requireNonNull(values.read(parser, element.array(), null));
     }
   }

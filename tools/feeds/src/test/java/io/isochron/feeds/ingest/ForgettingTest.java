@@ -66,7 +66,15 @@ class ForgettingTest {
             .mapToObj(
                 it ->
                     new RowEvent(
-                        RowEvent.Kind.CREATE, "(" + it + ")", 1, 1, it, 0, it, NullArrays.NONE))
+                        RowEvent.Kind.CREATE,
+                        "(" + it + ")",
+                        1,
+                        1,
+                        it,
+                        0,
+                        it,
+                        NullArrays.NONE,
+                        false))
             .toList();
     KeyUse.OldRow old =
         new KeyUse.OldRow() {
