@@ -30,20 +30,6 @@ import org.slf4j.LoggerFactory;
 final class WirePace {
   private static final Logger LOG = LoggerFactory.getLogger(WirePace.class);
 
-  /** The wait that a lone write may cause a lookup. Less would leave the links idle at times. */
-  private static final Duration WAIT = Duration.ofMillis(40);
-
-  /** The same while writes compete, and so slow each other in any case. */
-  private static final Duration WAIT_IN_OVERLOAD = Duration.ofMillis(10);
-
-  /**
-   * On a gateway that is starved of cores every echo is late, and so is every lookup, whatever it
-   * holds back. It tolerates so many times the lateness of its own timer.
-   */
-  private static final int WAIT_FOR_LAG = 3;
-
-  private static final long LAG_SPAN_NANOS = Duration.ofMillis(500).toNanos();
-
   private static final Duration TICK = Duration.ofMillis(4);
   private static final Duration TIMEOUT = Duration.ofMillis(500);
 
@@ -66,14 +52,12 @@ final class WirePace {
 
   // Guarded by this.
   private final Intake intake;
+  private final Tolerance tolerance = new Tolerance();
   private Map<String, Route> routes = new TreeMap<>();
   private final Map<String, Integer> lateByMachine = new TreeMap<>();
   private boolean isWatching;
   private long unwatchedBytes;
   private long flowedAt;
-
-  /** How late the ticks have been, as a moving mean over time. */
-  private double lagNanos;
 
   /** {@code otherMachines} gives a node on each that rows may go to. */
   WirePace(
@@ -96,6 +80,7 @@ final class WirePace {
       if (!isWatching || routes.isEmpty()) {
         return CompletableFuture.completedFuture(Done.DONE);
       }
+      tolerance.received(bytes);
       mayRead = intake.received(bytes);
     }
     letClientsSend();
@@ -121,6 +106,7 @@ final class WirePace {
     flowed(bytes);
     Route route = routes.get(node.machine());
     if (isWatching && route != null) {
+      tolerance.sent(bytes);
       route.node = node;
       route.sent(bytes, routes.size(), flowedAt);
     }
@@ -133,10 +119,11 @@ final class WirePace {
       Futures.when(
           network.call(node.address(), HealthCalls.PING, Done.DONE, TIMEOUT),
           _ -> {
-            if (returned(echo)) {
+            boolean needsAnother = returned(echo);
+            letClientsSend();
+            if (needsAnother) {
               echo(answerer(echo.route));
             }
-            letClientsSend();
           },
           _ -> lost(echo));
     }
@@ -151,18 +138,18 @@ final class WirePace {
     return new Echo(route, scheduler.nanoTime(), route.window.mark(), intake.window.mark());
   }
 
-  /** Returns whether chunks have been sent since, which need another. */
+  /** Returns whether chunks have been sent since, or clients are held back, which needs another. */
   private synchronized boolean returned(Echo echo) {
     Route route = echo.route;
     route.hasEchoAway = false;
-    Duration usual = areWritesCompeting.getAsBoolean() ? WAIT_IN_OVERLOAD : WAIT;
-    long tolerated = Math.max(usual.toNanos(), (long) (WAIT_FOR_LAG * lagNanos));
+    long tolerated = tolerance.nanos(routes.size() + 1, areWritesCompeting.getAsBoolean());
     long wait = route.echoed(echo.chunksMark, echo.sentAt, scheduler.nanoTime(), tolerated);
     intake.window.echoed(echo.intakeMark, wait, tolerated);
     if (wait > tolerated) {
       lateByMachine.merge(route.node.machine(), 1, Integer::sum);
     }
-    return !route.window.isEmpty();
+    boolean areTicksTooFew = tolerated < 2 * TICK.toNanos();
+    return !route.window.isEmpty() || (areTicksTooFew && !intake.isIdle());
   }
 
   private synchronized void lost(Echo echo) {
@@ -195,10 +182,8 @@ final class WirePace {
     }
   }
 
-  /** One long pause is no sign of more to come, so it counts for little. */
   private synchronized void ticked(long lateNanos) {
-    long late = Math.clamp(lateNanos, 0, WAIT.toNanos());
-    lagNanos += (late - lagNanos) * (late + TICK.toNanos()) / LAG_SPAN_NANOS;
+    tolerance.ticked(TICK.toNanos(), lateNanos);
   }
 
   private synchronized Node answerer(Route route) {

@@ -42,12 +42,24 @@ class WirePaceTest {
     private final Scheduler clock;
     private final int firstMegabytesASecond;
     private final LongSupplier firstDelay;
+    private int othersMegabytesASecond = FAST;
+    private long roundTripNanos = 3 * MILLI;
+    private boolean areWritesCompeting = true;
     private final long[] freeAt = new long[MACHINES];
 
     Links(Scheduler clock, int firstMegabytesASecond, LongSupplier firstDelay) {
       this.clock = clock;
       this.firstMegabytesASecond = firstMegabytesASecond;
       this.firstDelay = firstDelay;
+    }
+
+    /** Equal links in one rack, with one write. */
+    static Links inARack(Scheduler clock, int megabytesASecond) {
+      Links links = new Links(clock, megabytesASecond, () -> clock.random().nextLong(MILLI / 2));
+      links.othersMegabytesASecond = megabytesASecond;
+      links.roundTripNanos = MILLI / 5;
+      links.areWritesCompeting = false;
+      return links;
     }
 
     long queueNanos(int machine) {
@@ -67,9 +79,11 @@ class WirePaceTest {
 
     /** Returns the round trip of some bytes. */
     Duration carry(int to, long bytes) {
-      long nanos = queueNanos(to) + bytes * 1000 / (to == 0 ? firstMegabytesASecond : FAST);
+      long nanos =
+          queueNanos(to)
+              + bytes * 1000 / (to == 0 ? firstMegabytesASecond : othersMegabytesASecond);
       freeAt[to] = clock.nanoTime() + nanos;
-      return Duration.ofNanos(nanos + 3 * MILLI + (to == 0 ? firstDelay.getAsLong() : 0));
+      return Duration.ofNanos(nanos + roundTripNanos + (to == 0 ? firstDelay.getAsLong() : 0));
     }
 
     @Override
@@ -90,6 +104,18 @@ class WirePaceTest {
       Outcome paced = run(speed, true, _ -> () -> 0);
       assertThat(paced.slowness).as("%d MB/s", speed).isLessThan(1.15);
       assertThat(paced.waitMillis).as("%d MB/s", speed).isLessThan(60);
+    }
+  }
+
+  @Test
+  void theQueueOfALoneWriteIsAsShortAsTheLinksAreFast() {
+    for (int speed : new int[] {300, 1200}) {
+      Outcome out = simulate(clock -> send(Links.inARack(clock, speed), true));
+      Outcome in = simulate(clock -> receive(Links.inARack(clock, speed)));
+      for (Outcome paced : List.of(out, in)) {
+        assertThat(paced.slowness).as("%d MB/s", speed).isLessThan(1.05);
+        assertThat(paced.waitMillis).as("%d MB/s", speed).isLessThan(5000 / speed + 1);
+      }
     }
   }
 
@@ -155,7 +181,7 @@ class WirePaceTest {
   private static Outcome receive(Links links) {
     Scheduler clock = links.clock;
     List<Node> others = Stream.of("a", "b", "c").map(it -> Node.of(it, "row", "0", it)).toList();
-    WirePace pace = new WirePace(links, clock, () -> others, () -> true);
+    WirePace pace = new WirePace(links, clock, () -> others, () -> links.areWritesCompeting);
     long reads = 5_000_000L * links.firstMegabytesASecond / READ_BYTES / STREAMS;
     Runnable stream =
         () -> {
@@ -185,7 +211,9 @@ class WirePaceTest {
     long messages = 5_000_000L * links.firstMegabytesASecond / MESSAGE_BYTES / MACHINES;
     List<CompletableFuture<Done>> sent = new ArrayList<>();
     for (int gateway = 0; gateway < MACHINES; gateway++) {
-      WirePace pace = new WirePace(links, clock, () -> echoes ? nodes : List.of(), () -> true);
+      WirePace pace =
+          new WirePace(
+              links, clock, () -> echoes ? nodes : List.of(), () -> links.areWritesCompeting);
       ChunkQueue queue = new ChunkQueue(new Peers(null, links, clock), pace);
       for (long message = 0; message < messages; message++) {
         for (int i = 0; i < MACHINES; i++) {
