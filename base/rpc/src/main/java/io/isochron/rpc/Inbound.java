@@ -133,8 +133,9 @@ final class Inbound extends Connection {
         case BULK -> Transport.move(channel, bulkLoops.next(), () -> admit(welcome));
         case LOG -> Transport.move(channel, logLoop.next(), () -> admit(welcome));
         case LOOKUP -> {
-          EventLoop loop = lookupLoops.join();
-          channel.closeFuture().addListener(_ -> lookupLoops.leave(loop));
+          LookupLoops.Seat seat = lookupLoops.join();
+          EventLoop loop = seat.loop();
+          channel.closeFuture().addListener(_ -> seat.leave());
           Transport.move(channel, loop, () -> admit(welcome));
         }
       }

@@ -8,6 +8,7 @@ import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget.Account;
 import io.isochron.core.run.Scheduler;
+import io.isochron.rpc.LookupLoops;
 import io.isochron.rpc.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -57,7 +58,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   private boolean sessionClosed;
 
   /** Null before a point read, and after a COPY. */
-  private @Nullable EventLoop lookupLoop;
+  private LookupLoops.@Nullable Seat lookupSeat;
 
   /** The loop that a COPY should leave a reader's for. */
   private @Nullable EventLoop copyLoop;
@@ -265,15 +266,15 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
 
   /** A statement has been answered with no thread but the loop's, as a point read is. */
   void answeredOnLoop() {
-    if (lookupLoop == null && !closed) {
-      lookupLoop = seats.lookups().join();
+    if (lookupSeat == null && !closed) {
+      lookupSeat = seats.lookups().join();
     }
   }
 
   private void leaveLookupLoop() {
-    if (lookupLoop != null) {
-      seats.lookups().leave(lookupLoop);
-      lookupLoop = null;
+    if (lookupSeat != null) {
+      lookupSeat.leave();
+      lookupSeat = null;
     }
   }
 
@@ -322,7 +323,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   void receive(ToLongFunction<CopyInput> task, Consumer<Long> next) {
     CopyInput input = new CopyInput(() -> advance(() -> {}));
     copy = input;
-    copyLoop = lookupLoop == null ? null : seats.ordinary().next();
+    copyLoop = lookupSeat == null ? null : seats.ordinary().next();
     leaveLookupLoop();
     flush();
     if (closed) {
@@ -388,7 +389,8 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
 
   /** Moves to the loop where it belongs, at a moment when nothing is being sent. */
   private void takeSeat() {
-    EventLoop seat = copy != null ? copyLoop : waiting ? null : lookupLoop;
+    EventLoop seat =
+        copy != null ? copyLoop : waiting || lookupSeat == null ? null : lookupSeat.loop();
     if (seat == null || seat.inEventLoop() || closed || !Transport.hasSentAll(channel)) {
       return;
     }

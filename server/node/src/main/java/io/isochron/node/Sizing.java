@@ -183,8 +183,7 @@ public record Sizing(
   /** Event loops for lookups. They sleep between reads, so all nodes together may have many. */
   int lookupThreads(String role) {
     return switch (role) {
-      // Each loop sleeps between reads, so fewer leave more of the time to bulk work.
-      case Node.GATEWAY -> Math.clamp(idlesBulkWork ? (cores + 1) / 3 : cores / 2, 1, 16);
+      case Node.GATEWAY -> Math.clamp(idlesBulkWork ? 2 * cores / 3 : cores / 2, 1, 16);
       case MEMORY_ENGINE -> Math.max(networkThreads(), Math.min(cores / 4, 16));
       default -> networkThreads();
     };

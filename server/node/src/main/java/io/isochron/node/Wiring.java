@@ -116,6 +116,9 @@ public final class Wiring {
             size.networkThreads(),
             cores,
             Wiring::halt);
+    if (size.idlesBulkWork() && node.role().equals(Node.GATEWAY)) {
+      network.lookupLoops().followLoad();
+    }
   }
 
   private int writeThreads() {
