@@ -71,6 +71,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     return arriving != null || filled > 0;
   }
 
+  final boolean isFlushDue() {
+    return flushDue;
+  }
+
   final boolean isTrusted() {
     return trusted;
   }

@@ -131,6 +131,10 @@ final class Link {
     }
   }
 
+  boolean isAboutToSend() {
+    return connection != null && connection.isTrusted() && connection.isFlushDue();
+  }
+
   private void connect() {
     silentTicks = 0;
     long tick = TICK.toNanos();

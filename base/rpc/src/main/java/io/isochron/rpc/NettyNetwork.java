@@ -152,6 +152,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
       public @Nullable Loop currentLoop() {
         return NettyNetwork.this.currentLoop();
       }
+
+      @Override
+      public boolean hasLookupFor(String address) {
+        return NettyNetwork.this.hasLookupFor(address);
+      }
     };
   }
 
@@ -218,6 +223,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
   public @Nullable Loop currentLoop() {
     int own = ownLoop();
     return own < 0 ? null : turns.get(own);
+  }
+
+  @Override
+  public boolean hasLookupFor(String address) {
+    Peer peer = peers.get(address);
+    int own = ownLoop();
+    return peer != null && own >= 0 && peer.lookup().get(own).isAboutToSend();
   }
 
   private int nearestLoop() {

@@ -33,4 +33,12 @@ public interface Network {
   default @Nullable Loop currentLoop() {
     return null;
   }
+
+  /**
+   * Whether the caller's loop has a lookup for this address that leaves at the end of its turn.
+   * Another call to it would share that packet, and wake no further thread.
+   */
+  default boolean hasLookupFor(String address) {
+    return false;
+  }
 }

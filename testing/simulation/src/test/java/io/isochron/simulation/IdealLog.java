@@ -9,6 +9,7 @@ import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.recovery.KeptLog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
 import io.isochron.core.error.SqlState;
@@ -81,6 +82,7 @@ final class IdealLog {
   private Instant noticedAt = Instant.MIN;
 
   boolean ignoresSlowVoters;
+  boolean showsOnlyCommitted;
 
   IdealLog(SimWorld world, List<Node> nodes, Referee referee) {
     this.world = world;
@@ -93,9 +95,11 @@ final class IdealLog {
   }
 
   /** A member that replays what it holds into a fresh replica, and then follows the leader. */
-  Member join(SimProcess process, Replica replica) {
+  Member join(SimProcess process, Replica replica, Beacon beacon) {
     Seat seat = seats.get(process.name());
-    seat.run = new Member(seat, process, replica);
+    seat.run = new Member(seat, process, replica, beacon);
+    beacon.showTerm(seat.term);
+    seat.run.showLog();
     restore(replica);
     seat.run.commitIndex = Math.min(seat.held, committed);
     seat.run.apply();
@@ -212,13 +216,15 @@ final class IdealLog {
     private final Seat seat;
     private final SimProcess process;
     private final Replica replica;
+    private final Beacon beacon;
     private final List<CompletableFuture<Outcome>> unanswered = new ArrayList<>();
     private int commitIndex;
     private int applied;
     private long appliedTerm;
     private boolean leads;
 
-    private Member(Seat seat, SimProcess process, Replica replica) {
+    private Member(Seat seat, SimProcess process, Replica replica, Beacon beacon) {
+      this.beacon = beacon;
       this.seat = seat;
       this.process = process;
       this.replica = replica;
@@ -251,7 +257,12 @@ final class IdealLog {
     private void log(byte[] bytes, CompletableFuture<Outcome> outcome) {
       entries.add(new Logged(term, referee.now(), bytes, outcome, this));
       seat.held = entries.size();
+      showLog();
       replicate();
+    }
+
+    private void showLog() {
+      beacon.showLogged(offset + (showsOnlyCommitted ? commitIndex : seat.held + seat.tail.size()));
     }
 
     private void replicate() {
@@ -272,6 +283,7 @@ final class IdealLog {
       seat.strays = false;
       seat.tail.clear();
       commit(from.commitIndex);
+      showLog();
       int held = seat.held;
       from.process.after(lag(), () -> from.acknowledged(sentIn, held));
     }
@@ -286,6 +298,7 @@ final class IdealLog {
 
     private void hear(long later) {
       if (later > seat.term) {
+        beacon.showTerm(later);
         seat.term = later;
         leads = false;
         List<CompletableFuture<Outcome>> lost = List.copyOf(unanswered);

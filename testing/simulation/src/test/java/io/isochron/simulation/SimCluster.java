@@ -9,6 +9,7 @@ import io.isochron.catalog.member.ClusterClock;
 import io.isochron.catalog.member.Previews;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Followed;
 import io.isochron.coordinator.history.Archiver;
@@ -69,6 +70,9 @@ final class SimCluster {
   /** How many it has; 0, or at least 2. */
   final int zones;
 
+  /** Null if no nodes share memory. */
+  final SimMachines machines;
+
   private final Plant plant;
   private final SupervisorSettings supervision;
   private final StageLimits stageLimits;
@@ -80,6 +84,11 @@ final class SimCluster {
 
   /** With zones, the first two nodes of each role are in different ones. */
   SimCluster(SimWorld world, Plant plant, int zones) {
+    this(world, plant, zones, null);
+  }
+
+  SimCluster(SimWorld world, Plant plant, int zones, SimMachines machines) {
+    this.machines = machines;
     this.zones = zones;
     this.world = world;
     this.plant = plant;
@@ -89,6 +98,9 @@ final class SimCluster {
     add(Node.CATALOG, 3);
     add(Node.GATEWAY, 2);
     ENGINES.forEach(engine -> add(engine, random.nextInt(1, 3) + (zones > 0 ? 1 : 0)));
+    while (machines != null && withRole(it -> it.role().equals("memory")).size() < 3) {
+      add("memory");
+    }
     referee = new Referee(world);
     log = new IdealLog(world, nodes.stream().map(node -> node.member).toList(), referee);
     // Limits so small that what takes hours and gigabytes in service happens in many runs.
@@ -121,7 +133,13 @@ final class SimCluster {
   SimNode add(String role) {
     int number = withRole(node -> node.role().equals(role)).size() + 1;
     String zone = zones == 0 ? "" : "z" + (number + ENGINES.indexOf(role) + 1) % zones;
-    SimNode node = new SimNode(role, number, zone, world.random().nextLong());
+    SimNode node =
+        new SimNode(
+            role,
+            number,
+            zone,
+            world.random().nextLong(),
+            machines == null ? name -> name : SimMachines::machineOf);
     nodes.add(node);
     return node;
   }
@@ -154,7 +172,8 @@ final class SimCluster {
             cause instanceof IsochronException error
                 && (error.state() == SqlState.DISK_FULL
                     || node.mayBeOutside && isTurnedAway(error)));
-    Network endpoint = plant.in(network.attach(process, node.name()));
+    Network plain = plant.in(network.attach(process, node.name()));
+    Network endpoint = machines == null ? plain : machines.withLookupsToAnywhere(plain);
     process.start(
         () -> {
           switch (node.member.role()) {
@@ -172,7 +191,9 @@ final class SimCluster {
 
   private void startMember(SimNode node, SimProcess process, Network endpoint) {
     Replica replica = new Replica(new SimDisk(0).mount(), process);
-    IdealLog.Member member = log.join(process, replica);
+    Beacon beacon = machines == null ? Beacon.NONE : machines.beaconOf(process);
+    replica.showOn(beacon);
+    IdealLog.Member member = log.join(process, replica, beacon);
     replica.previewWith(new Previews(member, endpoint, process, 1, Duration.ZERO));
 
     List<String> others = members().stream().filter(name -> !name.equals(node.name())).toList();
@@ -258,7 +279,13 @@ final class SimCluster {
 
   private Catalog join(SimNode node, SimProcess process, Network endpoint) {
     return CatalogClient.join(
-        endpoint, process, members(), node.name(), SimDisk.CLUSTER, heapBytes);
+        endpoint,
+        process,
+        members(),
+        node.name(),
+        SimDisk.CLUSTER,
+        heapBytes,
+        machines == null ? _ -> Optional.empty() : machines.finderOf(node));
   }
 
   /** The names of the catalog's members, which are also their addresses. */

@@ -14,6 +14,7 @@ import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimProcess;
 import java.time.Duration;
 import java.util.ServiceLoader;
+import java.util.function.UnaryOperator;
 
 /** One node of a simulated cluster: its disk, and its present run if it has one. */
 final class SimNode {
@@ -50,8 +51,12 @@ final class SimNode {
   }
 
   SimNode(String role, int number, String zone, long seed) {
+    this(role, number, zone, seed, UnaryOperator.identity());
+  }
+
+  SimNode(String role, int number, String zone, long seed, UnaryOperator<String> machineOf) {
     String name = role + "-" + number;
-    member = Node.of(name, role, name, name).inZone(zone);
+    member = Node.of(name, role, name, machineOf.apply(name)).inZone(zone);
     disk = new SimDisk(seed);
   }
 

@@ -52,13 +52,30 @@ final class Simulation {
   private Bookkeeper bookkeeper;
 
   private Simulation(long seed, Plant plant) {
+    this(seed, plant, _ -> null);
+  }
+
+  private Simulation(long seed, Plant plant, Function<SimWorld, SimMachines> machines) {
     world = new SimWorld(seed);
-    cluster = new SimCluster(world, plant, seed < FIRST_WITH_ZONES ? 0 : seed % 3 == 0 ? 2 : 3);
+    cluster =
+        new SimCluster(
+            world,
+            plant,
+            seed < FIRST_WITH_ZONES ? 0 : seed % 3 == 0 ? 2 : 3,
+            machines.apply(world));
     cluster.referee.alsoRequire(new SameStates(cluster));
   }
 
   static Summary run(long seed, Plant plant) {
     return run(seed, new Simulation(seed, plant));
+  }
+
+  /** A run with beacons. Returns how often a node asked another to look at one. */
+  static long runOnMachines(long seed, boolean showsLogsLate) {
+    Simulation simulation = new Simulation(seed, Plant.NONE, SimMachines::new);
+    simulation.cluster.log.showsOnlyCommitted = showsLogsLate;
+    run(seed, simulation);
+    return simulation.cluster.machines.looks;
   }
 
   /** A run that lists every range that it can. Returns whether it ended with a listing. */

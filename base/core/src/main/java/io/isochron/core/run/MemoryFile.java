@@ -27,11 +27,12 @@ public final class MemoryFile implements AutoCloseable {
   private static final Cleaner CLEANER = Cleaner.create();
 
   /**
-   * With {@code isochron.sharingNodes}, only the nodes that it lists share memory, and the others
-   * seem to be on machines of their own. That is only slower. Set it to test on one machine what a
-   * cluster of many does; see journal/one-message-a-probe.md.
+   * With {@code isochron.sharingNodes=a,b/c,d}, the nodes a and b seem to share one machine, c and
+   * d another, and all others to be alone. That is only slower. Set it to test on one machine what
+   * a cluster of many does; see journal/votes-with-lookups.md.
    */
-  private static final boolean MAY_SHARE = mayShare(System.getProperty("isochron.sharingNodes"));
+  private static final Optional<String> MACHINE =
+      machineAmong(System.getProperty("isochron.sharingNodes"));
 
   /** An open file of a process. Its random id tells it from any file on another machine. */
   public record Name(long process, int descriptor, UUID id) {
@@ -42,7 +43,8 @@ public final class MemoryFile implements AutoCloseable {
     /** Whether its writer has it open on this machine, as a process that this one may look at. */
     public boolean isHere() {
       try {
-        return Files.readSymbolicLink(path()).toString().contains(id.toString());
+        return MACHINE.isPresent()
+            && Files.readSymbolicLink(path()).toString().contains(MACHINE.get() + id);
       } catch (IOException e) {
         return false;
       }
@@ -75,16 +77,23 @@ public final class MemoryFile implements AutoCloseable {
     descriptor = CLEANER.register(this, () -> Linux.close(name.descriptor));
   }
 
-  private static boolean mayShare(@Nullable String nodes) {
+  /** What begins the names of its files; empty for a node that is alone. */
+  private static Optional<String> machineAmong(@Nullable String machines) {
+    if (machines == null) {
+      return Optional.of("isochron-");
+    }
     String self = System.getProperty("isochron.node", "");
-    return nodes == null
-        || Stream.of(nodes.split(",", -1)).anyMatch(it -> self.startsWith(it + "@"));
+    return Stream.of(machines.split("/", -1))
+        .filter(nodes -> Stream.of(nodes.split(",", -1)).anyMatch(it -> self.startsWith(it + "@")))
+        .findFirst()
+        .map(nodes -> "isochron-" + nodes.split(",", -1)[0] + "-");
   }
 
   /** Zeroed memory; empty where the system has none to share. */
   public static Optional<MemoryFile> create(long bytes) {
     UUID id = UUID.randomUUID();
-    int descriptor = Linux.IS_RUNNING && MAY_SHARE ? Linux.createMemoryFile("isochron-" + id) : -1;
+    int descriptor =
+        Linux.IS_RUNNING && MACHINE.isPresent() ? Linux.createMemoryFile(MACHINE.get() + id) : -1;
     if (descriptor < 0) {
       return Optional.empty();
     }

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>The memory outlives its writer, so the writer holds a robust mutex in it. Linux marks that as
  * the process dies, and before it frees the process's ports and file locks.
  */
-public final class SharedWords {
+public final class SharedWords implements RisingWords {
   private static final VarHandle WORD = JAVA_LONG.varHandle();
   private static final long BYTES = 4096;
 
@@ -32,16 +32,16 @@ public final class SharedWords {
   }
 
   /** Empty unless the writer runs on this machine, as a process that this one may look at. */
-  public static Optional<SharedWords> open(MemoryFile.Name name) {
+  public static Optional<RisingWords> open(MemoryFile.Name name) {
     return name.map(Arena.ofAuto()).map(SharedWords::new);
   }
 
-  /** Words count from 0, and start as 0. */
+  @Override
   public long get(int word) {
     return at(FIRST_WORD + (long) Long.BYTES * word);
   }
 
-  /** Whether the writer has neither died nor closed. One that is paused has not. */
+  @Override
   public boolean hasWriter() {
     return at(MUTEX) == at(MUTEX_WHILE_HELD);
   }
@@ -51,7 +51,7 @@ public final class SharedWords {
   }
 
   /** The writing end. */
-  public static final class Writer implements AutoCloseable {
+  public static final class Writer implements RisingWords.Writer {
     private final MemoryFile file;
     private final MemorySegment page;
     private final CompletableFuture<Boolean> held = new CompletableFuture<>();
@@ -82,11 +82,12 @@ public final class SharedWords {
       released.complete(true);
     }
 
+    @Override
     public MemoryFile.Name name() {
       return file.name();
     }
 
-    /** Once this returns, every reader sees at least this value. */
+    @Override
     public void raise(int word, long value) {
       long offset = FIRST_WORD + (long) Long.BYTES * word;
       long old;
@@ -95,7 +96,6 @@ public final class SharedWords {
       } while (old < value && !WORD.compareAndSet(page, offset, old, value));
     }
 
-    /** Once this returns, every reader sees that there is no writer. */
     @Override
     public void close() {
       closing.complete(true);

@@ -27,7 +27,7 @@ class SharedWordsTest {
   @Test
   void wordsOnlyRiseAndHaveNoWriterOnceClosed() {
     SharedWords.Writer writer = SharedWords.Writer.create().orElseThrow();
-    SharedWords words = SharedWords.open(writer.name()).orElseThrow();
+    RisingWords words = SharedWords.open(writer.name()).orElseThrow();
     writer.raise(2, 7);
     writer.raise(2, 5);
     assertThat(words.get(2)).isEqualTo(7);
@@ -67,7 +67,7 @@ class SharedWordsTest {
               .findFirst()
               .orElseThrow()
               .split(" ", -1);
-      SharedWords words =
+      RisingWords words =
           SharedWords.open(
                   new MemoryFile.Name(
                       child.pid(), Integer.parseInt(said[1]), UUID.fromString(said[2])))

@@ -245,6 +245,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   /** In a term that this member already follows, Ratis only queues the entries for its disk. */
   private CompletableFuture<byte[]> takeAppend(RaftServer raft, AppendEntriesRequestProto request) {
     long term = request.getLeaderTerm();
+    request.getEntriesList().forEach(entry -> beacon.showLogged(entry.getIndex()));
     return inbox.handle(
         term == followedTerm && !votes.isWaiting() && !installs.mayHaveLeftovers(),
         () -> {
@@ -369,6 +370,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
 
   private CompletableFuture<byte[]> sendAppend(AppendEntriesRequestProto request) {
     for (LogEntryProto entry : request.getEntriesList()) {
+      beacon.showLogged(entry.getIndex());
       if (entry.hasConfigurationEntry()) {
         beacon.showVoters(entry.getIndex());
       }

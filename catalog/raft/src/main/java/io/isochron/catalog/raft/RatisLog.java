@@ -174,6 +174,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
     RatisInternals.setVoteFile(division, votes::around);
     beacon.showTerm(division.getInfo().getCurrentTerm());
+    beacon.showLogged(lastIndex(division.getRaftLog()));
     pace.govern(division);
     RatisInternals.answerFromTheLog(division, machine::isLogThread);
     machine.follow(division.getRaftLog());
@@ -507,9 +508,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     return whileOpen(
         () -> {
           RaftLog log = division.getRaftLog();
-          TermIndex logged = log.getLastEntryTermIndex();
-          // Read second, since installing a snapshot raises it before it empties the log.
-          long last = Math.max(logged == null ? 0 : logged.getIndex(), log.getLastCommittedIndex());
+          long last = lastIndex(log);
           boolean quiet = index <= last && last - index <= most;
           for (long next = index + 1; quiet && next <= last; next++) {
             LogEntryProto entry = log.get(next);
@@ -517,6 +516,12 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
           }
           return quiet;
         });
+  }
+
+  private static long lastIndex(RaftLog log) {
+    TermIndex logged = log.getLastEntryTermIndex();
+    // Read second, since installing a snapshot raises it before it empties the log.
+    return Math.max(logged == null ? 0 : logged.getIndex(), log.getLastCommittedIndex());
   }
 
   /** A term begins with its voters logged again. A change of voters begins with both halves. */

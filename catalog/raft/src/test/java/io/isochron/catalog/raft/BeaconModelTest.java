@@ -26,7 +26,9 @@ class BeaconModelTest {
   enum Near {
     BOTH,
     LEADER,
-    FOLLOWER
+    FOLLOWER,
+    /** The follower's is read first, there or by a lookout, and then the leader's by a lookout. */
+    FOLLOWER_AND_LOOKOUT
   }
 
   enum Bug {
@@ -268,6 +270,13 @@ class BeaconModelTest {
               case 3 -> term[1] <= 1 || ignoresFollower;
               default -> true;
             };
+        case FOLLOWER_AND_LOOKOUT ->
+            switch (look) {
+              case 0 -> confirms(1) || ignoresFollower;
+              case 2 -> shownChanges == 0;
+              case 3 -> confirms(0);
+              default -> true;
+            };
         case FOLLOWER ->
             switch (look) {
               case 1 -> confirms(1) || ignoresFollower;
@@ -284,7 +293,8 @@ class BeaconModelTest {
     private void look() {
       owed = looks == 0 ? told : owed;
       if (near != Near.FOLLOWER) {
-        seen = looks == (bug == Bug.INDEX_IS_READ_AFTER_THE_TERMS ? 4 : 0) ? shownDelta : seen;
+        int first = near == Near.FOLLOWER_AND_LOOKOUT ? 1 : 0;
+        seen = looks == (bug == Bug.INDEX_IS_READ_AFTER_THE_TERMS ? 4 : first) ? shownDelta : seen;
       } else if (looks == 3) {
         seen = published[0];
         shownDelta = isRead(0) ? published[0] : shownDelta;
@@ -364,7 +374,11 @@ class BeaconModelTest {
     "LEADER, INDEX_IS_READ_AFTER_THE_TERMS",
     "FOLLOWER, TERM_IS_SHOWN_AFTER_THE_VOTE",
     "FOLLOWER, ENDED_RUN_COUNTS",
-    "FOLLOWER, ONLY_THE_LEADER_IS_READ"
+    "FOLLOWER, ONLY_THE_LEADER_IS_READ",
+    "FOLLOWER_AND_LOOKOUT, ENDED_RUN_COUNTS",
+    "FOLLOWER_AND_LOOKOUT, VOTERS_ARE_NOT_SHOWN",
+    "FOLLOWER_AND_LOOKOUT, ONLY_THE_LEADER_IS_READ",
+    "FOLLOWER_AND_LOOKOUT, INDEX_IS_READ_AFTER_THE_TERMS"
   })
   void aPlantedBugIsFoundWithOneBeaconAndAReply(Near near, Bug bug) {
     assertThat(ModelChecker.check(new World(near, bug)).counterexample()).isNotEmpty();

@@ -10,6 +10,7 @@ import io.isochron.catalog.client.KnownMembers;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Followed;
 import io.isochron.catalog.wire.ProbeReply;
@@ -18,6 +19,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.MemoryFile;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.SystemScheduler;
 import io.isochron.rpc.Address;
@@ -29,6 +31,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +80,7 @@ final class Members implements AutoCloseable {
     @Override
     public <Q, R> CompletableFuture<R> call(
         String address, Method<Q, R> method, Q request, Duration timeout) {
-      if (method.equals(CatalogMethods.PROBE)) {
+      if (method.equals(CatalogMethods.PROBE) || method.equals(CatalogMethods.LOOK)) {
         probes.add(address);
       }
       if (dead || isLost(name, address, method, request)) {
@@ -98,6 +101,11 @@ final class Members implements AutoCloseable {
                   : answer(method, handler, request));
     }
 
+    @Override
+    public boolean hasLookupFor(String address) {
+      return address.equals(lookingUpAt);
+    }
+
     @SuppressWarnings("unchecked") // The probe's reply is a ProbeReply.
     private <Q, R> CompletableFuture<R> answer(
         Method<Q, R> method, Function<Q, CompletableFuture<R>> handler, Q request) {
@@ -110,6 +118,9 @@ final class Members implements AutoCloseable {
     }
 
     private ProbeReply seenFromAfar(ProbeReply it) {
+      if (it.beacon() != null) {
+        beaconOwners.put(it.beacon(), name);
+      }
       return new ProbeReply(
           name,
           it.term(),
@@ -133,6 +144,9 @@ final class Members implements AutoCloseable {
   private final List<Throwable> unexpected = new CopyOnWriteArrayList<>();
   private final byte[] secret = UUID.randomUUID().toString().getBytes(UTF_8);
   private final Set<String> elsewhere = ConcurrentHashMap.newKeySet();
+  private final Map<MemoryFile.Name, String> beaconOwners = new ConcurrentHashMap<>();
+  private final List<String> listed = new ArrayList<>(List.of("gateway-1", "gateway-2"));
+  private volatile String lookingUpAt;
   private final Run operator;
   private boolean startsWithOneAbsent;
   private final Map<String, String> zones = new ConcurrentHashMap<>();
@@ -197,10 +211,14 @@ final class Members implements AutoCloseable {
     return this;
   }
 
+  /** Before {@link #form}. */
+  Members listing(List<String> names) {
+    listed.addAll(names);
+    return this;
+  }
+
   List<Node> nodes() {
-    return Stream.concat(founders.stream(), Stream.of("gateway-1", "gateway-2"))
-        .map(this::node)
-        .toList();
+    return Stream.concat(founders.stream(), listed.stream()).map(this::node).toList();
   }
 
   Members form() {
@@ -275,6 +293,27 @@ final class Members implements AutoCloseable {
     CatalogClient client = CatalogClient.join(run, run.scheduler, seeds(), claimed, null);
     run.program = client;
     return client;
+  }
+
+  /** Joins a node that finds the beacon of no member but this one. */
+  CatalogClient joinBeside(String name, String member) {
+    stop(name);
+    Run run = new Run(name);
+    runs.put(name, run);
+    Beacon.Finder finder =
+        beacon ->
+            Beacon.Finder.SHARED_MEMORY
+                .open(beacon)
+                .filter(_ -> member.equals(beaconOwners.get(beacon)));
+    CatalogClient client =
+        CatalogClient.join(run, run.scheduler, seeds(), name, null, 1 << 30, finder);
+    run.program = client;
+    return client;
+  }
+
+  /** Makes all nodes seem always to have a lookup on its way to this one. */
+  void lookUpAt(String name) {
+    lookingUpAt = address(name);
   }
 
   /** Joins a node that compares its state with the members', as {@code Wiring} has it. */

@@ -1,15 +1,16 @@
 package io.isochron.catalog.client;
 
 import io.isochron.catalog.wire.Beacon;
+import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.RecentChanges;
 import io.isochron.core.run.MemoryFile;
-import io.isochron.core.run.SharedWords;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -35,39 +36,53 @@ final class Beacons {
   }
 
   /**
-   * A voter on this machine, whose beacon answers probes in its place.
+   * One run of a voter, whose beacon answers probes in its place.
    *
+   * @param view null if it is on another machine
    * @param term that of the leader which a probe has confirmed
    * @param leads its voters, if it is that leader
    */
   record Witness(
-      String member, Beacon.View view, long term, ProbeReply.@Nullable Electorate leads) {
+      String member,
+      MemoryFile.Name beacon,
+      Beacon.@Nullable View view,
+      long term,
+      ProbeReply.@Nullable Electorate leads) {
     /**
-     * What it would answer now. Null once its run has ended, or its term or voters have changed.
+     * What it would have answered to a probe that named this committed index. Null once its run has
+     * ended, or its term or voters have changed.
      */
-    @Nullable ProbeReply answer(long askersState) {
-      if (leads == null) {
-        return view.knowsNoTermAfter(term)
-            ? new ProbeReply(member, term, false, null, 0, 0, null, RecentChanges.ANY)
-            : null;
-      }
-      long entry = view.entry();
-      long stateIndex = view.stateIndex();
-      long readIndex = view.readIndex();
-      RecentChanges changes = view.changesAfter(askersState, readIndex);
-      // Read last, since a member goes on showing what it applies once it has been deposed.
-      if (!view.knowsNoTermAfter(term) || view.votersIndex() > leads.index()) {
+    @Nullable ProbeReply answer(Beacon.Sighting seen, long committed) {
+      if (seen.term() > term) {
         return null;
       }
-      var lead = new ProbeReply.Lead(entry, leads);
+      if (leads == null) {
+        boolean isQuiet = committed > 0 && seen.logEnd() == committed;
+        return new ProbeReply(member, term, isQuiet, null, 0, 0, null, RecentChanges.ANY);
+      }
+      if (seen.votersIndex() > leads.index() || seen.stateIndex() == 0) {
+        return null;
+      }
       return new ProbeReply(
-          member, term, false, lead, Math.max(stateIndex, readIndex), readIndex, null, changes);
+          member,
+          term,
+          false,
+          new ProbeReply.Lead(seen.entry(), leads),
+          Math.max(seen.stateIndex(), seen.readIndex()),
+          seen.readIndex(),
+          null,
+          seen.changes());
     }
   }
 
   private record Tried(MemoryFile.Name name, Optional<Beacon.View> view) {}
 
   private final Map<String, Tried> byMember = new ConcurrentHashMap<>();
+  private final Beacon.Finder finder;
+
+  Beacons(Beacon.Finder finder) {
+    this.finder = finder;
+  }
 
   /** Null unless enough of those who answered have beacons here. */
   @Nullable Quorum quorumOf(ProbeReply leader, ProbeReply.Lead lead, List<ProbeReply> answers) {
@@ -94,34 +109,42 @@ final class Beacons {
     return !byMember.isEmpty();
   }
 
-  /** Those on this machine who would confirm a leader now. */
+  /** The voters whose beacons, here or elsewhere, may confirm a leader. By name. */
   List<Witness> witnessesOf(ProbeReply leader, ProbeReply.Electorate voters) {
     List<Witness> found = new ArrayList<>();
-    byMember.forEach(
-        (member, tried) -> {
-          boolean leads = member.equals(leader.member());
-          tried
-              .view
-              .filter(view -> view.knowsNoTermAfter(leader.term()))
+    new TreeMap<>(byMember)
+        .forEach(
+            (member, tried) -> {
+              boolean leads = member.equals(leader.member());
+              Beacon.View view = tried.view.orElse(null);
               // A later run is a follower, even in the same term, and may be behind.
-              .filter(
-                  view -> !leads || (tried.name.equals(leader.beacon()) && view.stateIndex() > 0))
-              .ifPresent(
-                  view ->
-                      found.add(new Witness(member, view, leader.term(), leads ? voters : null)));
-        });
+              if (leads ? tried.name.equals(leader.beacon()) : voters.includes(member)) {
+                Witness witness =
+                    new Witness(member, tried.name, view, leader.term(), leads ? voters : null);
+                if (view == null || witness.answer(view.look(Long.MAX_VALUE), 0) != null) {
+                  found.add(witness);
+                }
+              }
+            });
     return List.copyOf(found);
+  }
+
+  /** What a beacon shows, for a node on another machine. */
+  Beacon.Sighting look(CatalogMethods.Look look) {
+    Optional<Beacon.View> view = viewOf(look.member(), look.beacon());
+    return view.isEmpty() ? Beacon.Sighting.NONE : view.get().look(look.stateIndex());
   }
 
   private Optional<Beacon.View> viewOf(ProbeReply answer) {
     MemoryFile.Name name = answer.beacon();
-    if (name == null) {
-      return Optional.empty();
-    }
-    Tried tried = byMember.get(answer.member());
+    return name == null ? Optional.empty() : viewOf(answer.member(), name);
+  }
+
+  private Optional<Beacon.View> viewOf(String member, MemoryFile.Name name) {
+    Tried tried = byMember.get(member);
     if (tried == null || !tried.name.equals(name)) {
-      tried = new Tried(name, SharedWords.open(name).map(Beacon.View::new));
-      byMember.put(answer.member(), tried);
+      tried = new Tried(name, finder.open(name));
+      byMember.put(member, tried);
     }
     return tried.view;
   }

@@ -13,6 +13,7 @@ import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.CatalogMethods.Proposal;
 import io.isochron.catalog.wire.CatalogMethods.Query;
@@ -105,7 +106,8 @@ public final class CatalogClient implements Catalog, AutoCloseable {
         self.name(),
         self.address(),
         expectedClusterId,
-        Runtime.getRuntime().maxMemory());
+        Runtime.getRuntime().maxMemory(),
+        Beacon.Finder.SHARED_MEMORY);
   }
 
   /** The same, for a node that has only so much of this process's heap. */
@@ -116,6 +118,25 @@ public final class CatalogClient implements Catalog, AutoCloseable {
       String nodeName,
       @Nullable UUID expectedClusterId,
       long heapBytes) {
+    return join(
+        network,
+        scheduler,
+        memberAddresses,
+        nodeName,
+        expectedClusterId,
+        heapBytes,
+        Beacon.Finder.SHARED_MEMORY);
+  }
+
+  /** The same, for a node that only plays being on a machine. */
+  public static CatalogClient join(
+      Network network,
+      Scheduler scheduler,
+      List<String> memberAddresses,
+      String nodeName,
+      @Nullable UUID expectedClusterId,
+      long heapBytes,
+      Beacon.Finder beacons) {
     return new CatalogClient(
         network,
         scheduler,
@@ -123,7 +144,8 @@ public final class CatalogClient implements Catalog, AutoCloseable {
         nodeName,
         null,
         expectedClusterId,
-        heapBytes);
+        heapBytes,
+        beacons);
   }
 
   private CatalogClient(
@@ -133,7 +155,8 @@ public final class CatalogClient implements Catalog, AutoCloseable {
       String nodeName,
       @Nullable String address,
       @Nullable UUID expected,
-      long heapBytes) {
+      long heapBytes,
+      Beacon.Finder beacons) {
 
     this.scheduler = scheduler;
     CatalogMirror feed = new CatalogMirror(scheduler);
@@ -149,7 +172,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
               .formatted(nodeName, expected, seeds, found));
     }
     clusterId = found;
-    probe = new MajorityProbe(network, scheduler, found, seeds, feed, link);
+    probe = new MajorityProbe(network, scheduler, found, seeds, feed, link, beacons);
     freshReads = new FreshReads(probe, feed, network, scheduler);
     pastReads = new PastReads(network, scheduler, feed, freshReads, nodeName);
     timeSearch = new TimeSearch(network, feed);
@@ -158,6 +181,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     boot = start(nodeName, address, heapBytes);
     follower.guard(boot);
     timeSearch.serve();
+    Lookouts.serve(network, beacons);
     network.serve(CatalogMethods.PREVIEW, feed::preview);
     network.serve(CatalogMethods.KNOWN, _ -> CompletableFuture.completedFuture(feed.known(found)));
     network.serve(

@@ -171,4 +171,9 @@ public final class Detours implements Network {
   public @Nullable Loop currentLoop() {
     return direct.currentLoop();
   }
+
+  @Override
+  public boolean hasLookupFor(String address) {
+    return direct.hasLookupFor(address);
+  }
 }

@@ -158,8 +158,17 @@ final class FreshReads {
     check.isWanted = true;
     if (check.lastHasEnded || now - checkedAt >= usual.nanos() / OVERLAP) {
       beginSoon(check, queue.loop, now);
+    } else if (queue.isOnNetwork) {
+      queue.loop.after(Duration.ZERO, () -> beginIfFree(check));
     }
     return group;
+  }
+
+  /** By the end of the loop's turn its reads have made their lookups, which have yet to leave. */
+  private void beginIfFree(Check check) {
+    if (freshness.canTravelWithLookup()) {
+      begin(check);
+    }
   }
 
   /** On a network thread that is at the end of its turn, so all the reads of a turn share it. */

@@ -37,6 +37,11 @@ interface Freshness {
     return new CompletableFuture<>();
   }
 
+  /** Whether a check that began now, on this loop, would add no packet to those that it sends. */
+  default boolean canTravelWithLookup() {
+    return false;
+  }
+
   /** The read index of a proof that takes no message and no wait, or else {@link #UNKNOWN}. */
   default long readIndexNow() {
     return UNKNOWN;

@@ -1,10 +1,12 @@
 package io.isochron.catalog.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.core.run.Futures;
@@ -20,21 +22,18 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Asks members how they stand, and takes the first answers that prove a state fresh ({@link
  * Tally}). It costs one round trip and no disk. While all goes well it asks only the leader and as
- * many as make a majority, less those whose beacons are on this machine. Whom it asks decides how
- * long a proof takes, never what it proves. Thread-safe.
+ * many as make a majority, less those whose beacons are on this machine, and asks {@link Lookouts}
+ * in their place where it can. Whom it asks decides how long a proof takes, never what it proves.
+ * Thread-safe.
  */
 final class MajorityProbe implements Freshness {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
-
-  /** A member that owes this many answers is not asked for more. */
-  private static final int MOST_UNANSWERED = 512;
 
   /** A member is late after this many usual waits. */
   private static final int USUAL_TIMES = 4;
@@ -54,15 +53,11 @@ final class MajorityProbe implements Freshness {
   /** How often all members are asked, to find one on this machine that has started again. */
   private static final long SURVEY_NANOS = 1_000_000_000;
 
-  /** Who last confirmed the leader of a term and its voters: by message, and by their beacons. */
-  private record Plan(
-      long term, long votersIndex, List<Member> asked, List<Beacons.Witness> witnesses) {
-    static final Plan NONE = new Plan(0, 0, List.of(), List.of());
+  /** Beacons speak for stalled members too, so a node that hears from none stops using them. */
+  private static final long PLAN_SERVES_NANOS = 2 * SURVEY_NANOS;
 
-    boolean isFor(ProbeReply leader, ProbeReply.Lead lead) {
-      return term == leader.term() && votersIndex == lead.voters().index();
-    }
-  }
+  /** A far witness, and the node to ask for its beacon. */
+  private record Lift(Beacons.Witness witness, Lookouts.Lookout lookout) {}
 
   /** The beacons that a probe found, and when it began. */
   private record Nearby(Beacons.Quorum quorum, long since) {}
@@ -70,22 +65,8 @@ final class MajorityProbe implements Freshness {
   /** A committed place in the log, with the voters there and a state that holds all before it. */
   private record Anchor(long committed, ProbeReply.Electorate voters, Proof state) {}
 
-  private static final class Member {
-    final String address;
-    final AtomicInteger unanswered = new AtomicInteger();
-
-    /** When it last answered, or was asked while it owed nothing. */
-    volatile long owesSince;
-
-    volatile boolean hasFailed;
-
-    Member(String address) {
-      this.address = address;
-    }
-  }
-
   /** The members among one state's nodes, so that they are not picked out for every probe. */
-  private record Roll(Map<String, Node> nodes, List<Member> members) {}
+  private record Roll(Map<String, Node> nodes, List<Contact> members) {}
 
   private final Network network;
   private final Scheduler clock;
@@ -93,16 +74,19 @@ final class MajorityProbe implements Freshness {
   private final List<String> seeds;
   private final CatalogMirror follower;
   private final Leader leader;
-  private final Map<String, Member> known = new ConcurrentHashMap<>();
+  private final Map<String, Contact> known = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable Anchor> newest = new AtomicReference<>();
   private final MedianLatency usual =
       new MedianLatency(Duration.ofNanos(200_000), Duration.ofMillis(20));
-  private final Beacons beacons = new Beacons();
+  private final Beacons beacons;
+  private final Lookouts lookouts;
   private volatile @Nullable Roll roll;
   private volatile @Nullable Nearby nearby;
   private volatile long renewedAt;
   private volatile long surveyedAt;
-  private volatile Plan plan = Plan.NONE;
+  private volatile long lookoutsSurveyedAt;
+  private volatile long plannedAt;
+  private volatile ProbePlan plan = ProbePlan.NONE;
 
   MajorityProbe(
       Network network,
@@ -110,7 +94,8 @@ final class MajorityProbe implements Freshness {
       UUID clusterId,
       List<String> seeds,
       CatalogMirror follower,
-      Leader leader) {
+      Leader leader,
+      Beacon.Finder finder) {
     this.clock = clock;
     this.network = network;
     this.clusterId = clusterId;
@@ -119,26 +104,45 @@ final class MajorityProbe implements Freshness {
     this.leader = leader;
     renewedAt = clock.nanoTime();
     surveyedAt = renewedAt;
+    plannedAt = renewedAt - PLAN_SERVES_NANOS;
+    lookoutsSurveyedAt = renewedAt - SURVEY_NANOS;
+    beacons = new Beacons(finder);
+    lookouts = new Lookouts(network, clock, TIMEOUT);
   }
 
   @Override
   public CompletableFuture<Proof> check() {
-    Plan few = plan;
+    // In this order, so that the anchor is at least that of the probe which made the plan.
+    ProbePlan few = plan;
     Round round = new Round(newest.get(), few);
-    boolean arePrompt = !few.asked.isEmpty();
-    for (Member member : few.asked) {
-      arePrompt &= isPrompt(member, round.began);
-    }
-    if (round.began - surveyedAt > SURVEY_NANOS && beacons.exist()) {
+    boolean isSurveyDue = round.began - surveyedAt > SURVEY_NANOS && beacons.exist();
+    if (isSurveyDue) {
       surveyedAt = round.began;
-      arePrompt = false;
     }
-    if (arePrompt && round.hearWitnesses()) {
-      round.ask(few.asked);
-    } else {
+    boolean isStale = round.began - plannedAt > PLAN_SERVES_NANOS && beacons.exist();
+    if (isStale || !round.askFew()) {
       round.askAll();
+    } else if (isSurveyDue) {
+      new Round(round.anchor, few).askAll();
     }
     return round.fresh;
+  }
+
+  @Override
+  public boolean canTravelWithLookup() {
+    ProbePlan few = plan;
+    return few.asked().size() == 1 && liftFor(few, newest.get(), clock.nanoTime()) != null;
+  }
+
+  /** A witness for the plan's last place, whose lookout the caller is about to send a lookup. */
+  private @Nullable Lift liftFor(ProbePlan few, @Nullable Anchor anchor, long now) {
+    for (Beacons.Witness witness : few.standIns()) {
+      Lookouts.Lookout lookout = lookouts.of(witness, lateBefore(now), true);
+      if (lookout != null && few.suits(witness, anchor == null ? -1 : anchor.committed())) {
+        return new Lift(witness, lookout);
+      }
+    }
+    return null;
   }
 
   @Override
@@ -170,14 +174,13 @@ final class MajorityProbe implements Freshness {
         : near.quorum.leader().lastDeltaIfUnchanged(near.quorum.readIndex(), table, stateIndex);
   }
 
-  private boolean isPrompt(Member member, long now) {
-    return !member.hasFailed
-        && (member.unanswered.get() == 0 || now - member.owesSince < USUAL_TIMES * usual.nanos());
+  private long lateBefore(long now) {
+    return now - USUAL_TIMES * usual.nanos();
   }
 
   /** The catalog lists a member from before it gets a vote until after it has lost it. */
   @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
-  private List<Member> members() {
+  private List<Contact> members() {
     Map<String, Node> nodes = follower.state().nodes();
     Roll last = roll;
     if (last == null || last.nodes() != nodes) {
@@ -188,8 +191,8 @@ final class MajorityProbe implements Freshness {
     return last.members();
   }
 
-  private Member at(String address) {
-    return known.computeIfAbsent(address, Member::new);
+  private Contact at(String address) {
+    return known.computeIfAbsent(address, Contact::new);
   }
 
   /** What a leader has committed stays so, even if it has been deposed. */
@@ -208,23 +211,25 @@ final class MajorityProbe implements Freshness {
   private final class Round {
     final CompletableFuture<Proof> fresh = new CompletableFuture<>();
     final long began = clock.nanoTime();
-    private final @Nullable Anchor anchor;
-    private final Plan planned;
+    final @Nullable Anchor anchor;
+    private final ProbePlan planned;
     private final CatalogMethods.Probe probe;
 
     // Guarded by this.
-    private final Tally tally = new Tally();
-    private final List<Member> asked = new ArrayList<>();
-    private final List<Member> answered = new ArrayList<>();
+    /** The members' own answers, from which plans are made. */
+    private final Tally replies = new Tally();
 
-    /** How many of the tally's first answers are from beacons. */
-    private int witnessed;
+    /** Those, and what beacons have shown. */
+    private final Tally all = new Tally();
 
-    private int failures;
+    private final List<Contact> asked = new ArrayList<>();
+    private final List<Contact> answered = new ArrayList<>();
+    private int awaited;
     private boolean asksAll;
-    private boolean hasConfirmed;
+    private boolean isSettled;
+    private boolean hasPlanned;
 
-    Round(@Nullable Anchor anchor, Plan planned) {
+    Round(@Nullable Anchor anchor, ProbePlan planned) {
       this.anchor = anchor;
       this.planned = planned;
       probe =
@@ -232,25 +237,61 @@ final class MajorityProbe implements Freshness {
               clusterId, anchor == null ? 0 : anchor.committed(), follower.state().index());
     }
 
+    /** Follows the plan. False, with nothing sent, if that is not likely to give a proof. */
+    boolean askFew() {
+      List<ProbePlan.Voter> voters = planned.asked();
+      List<Lift> lifts = new ArrayList<>(2);
+      List<Contact> members = new ArrayList<>(2);
+      for (int i = 0; i < voters.size(); i++) {
+        Lift lift = i == voters.size() - 1 ? liftFor(planned, anchor, began) : null;
+        lift = lift == null ? usualLiftFor(voters.get(i).witness()) : lift;
+        if (lift != null) {
+          lifts.add(lift);
+        } else if (voters.get(i).contact().isPrompt(lateBefore(began))) {
+          members.add(voters.get(i).contact());
+        } else {
+          return false;
+        }
+      }
+      if (voters.isEmpty() || !hearNear(voters.size())) {
+        return false;
+      }
+      for (Lift lift : lifts) {
+        lookouts.look(
+            lift.lookout,
+            lift.witness,
+            probe.stateIndex(),
+            seen -> hear(null, lift.witness.answer(seen, probe.committed())));
+      }
+      ask(members);
+      return true;
+    }
+
+    private @Nullable Lift usualLiftFor(Beacons.@Nullable Witness witness) {
+      if (witness == null) {
+        return null;
+      }
+      Lookouts.Lookout lookout = lookouts.of(witness, lateBefore(began), false);
+      return lookout == null ? null : new Lift(witness, lookout);
+    }
+
     /** False if one of them no longer confirms the leader. */
-    synchronized boolean hearWitnesses() {
-      for (Beacons.Witness witness : planned.witnesses) {
-        ProbeReply answer = witness.answer(probe.stateIndex());
+    private synchronized boolean hearNear(int toBeAsked) {
+      for (Beacons.Witness witness : planned.near()) {
+        Beacon.Sighting seen = requireNonNull(witness.view()).look(probe.stateIndex());
+        ProbeReply answer = witness.answer(seen, probe.committed());
         if (answer == null) {
           return false;
         }
         add(answer);
-        witnessed++;
       }
+      awaited = toBeAsked;
       return true;
     }
 
-    /** The next plan is then made of messages alone. */
     void askAll() {
       synchronized (this) {
         asksAll = true;
-        tally.forgetFirst(witnessed);
-        witnessed = 0;
       }
       ask(members());
     }
@@ -259,66 +300,60 @@ final class MajorityProbe implements Freshness {
       if (answer.lead() != null) {
         learn(answer.lead(), proofBy(answer));
       }
-      tally.add(answer);
+      all.add(answer);
     }
 
     /** Asks those of these members that it has not asked yet. */
-    void ask(List<Member> members) {
-      List<Member> fresh = new ArrayList<>();
-      synchronized (this) {
-        for (Member member : members) {
-          if (!asked.contains(member) && member.unanswered.get() < MOST_UNANSWERED) {
-            fresh.add(member);
+    private void ask(List<Contact> members) {
+      for (Contact member : members) {
+        synchronized (this) {
+          if (asked.contains(member) || !member.mayBeAsked()) {
+            continue;
           }
+          asked.add(member);
         }
-        asked.addAll(fresh);
+        member.asked(clock.nanoTime());
+        Futures.when(
+            network.call(member.address, CatalogMethods.PROBE, probe, TIMEOUT),
+            answer -> hear(member, answer),
+            _ -> hear(member, null));
       }
-      fresh.forEach(this::ask);
     }
 
-    private void ask(Member member) {
-      if (member.unanswered.getAndIncrement() == 0) {
-        member.owesSince = clock.nanoTime();
-      }
-      Futures.when(
-          network.call(member.address, CatalogMethods.PROBE, probe, TIMEOUT),
-          answer -> hear(member, answer),
-          _ -> hear(member, null));
-    }
-
-    private void hear(Member member, @Nullable ProbeReply answer) {
+    /** Takes a member's reply or, with no member, what a lookout saw. Null is a failure. */
+    private void hear(@Nullable Contact member, @Nullable ProbeReply answer) {
       long now = clock.nanoTime();
-      member.unanswered.decrementAndGet();
-      member.owesSince = now;
-      member.hasFailed = answer == null;
+      if (member != null) {
+        member.heard(now, answer != null);
+      }
       if (answer != null) {
         usual.record(now - began);
         count(member, answer);
       }
       boolean needsMore;
       synchronized (this) {
-        failures += answer == null ? 1 : 0;
-        needsMore = !hasConfirmed && (failures > 0 || answered.size() == asked.size());
+        needsMore = !isSettled && (--awaited == 0 || answer == null);
       }
-      // Also after a quiet majority, to find the leader again.
       if (needsMore) {
         askAll();
       }
     }
 
-    private void count(Member member, ProbeReply answer) {
+    private void count(@Nullable Contact member, ProbeReply answer) {
       beacons.note(answer);
       ProbeReply confirmed;
       boolean quiet;
       synchronized (this) {
         add(answer);
-        answered.add(member);
-        confirmed = hasConfirmed ? null : tally.confirmedLeader();
-        quiet = confirmed == null && anchor != null && tally.isQuiet(anchor.voters());
-        if (confirmed != null) {
-          hasConfirmed = true;
-          planAfter(confirmed, requireNonNull(confirmed.lead()));
+        if (member != null) {
+          replies.add(answer);
+          answered.add(member);
+          planIfConfirmed();
         }
+        confirmed = isSettled ? null : all.confirmedLeader();
+        quiet = confirmed == null && anchor != null && all.isQuiet(anchor.voters());
+        // After a quiet majority of replies it goes on, to find the leader again.
+        isSettled |= confirmed != null || (quiet && answered.isEmpty());
       }
       if (confirmed != null) {
         // The feed may be stuck at an earlier leader, and reads are about to wait for it.
@@ -329,30 +364,57 @@ final class MajorityProbe implements Freshness {
       }
     }
 
-    private void planAfter(ProbeReply confirmed, ProbeReply.Lead lead) {
-      boolean isKnown = planned.isFor(confirmed, lead);
-      if (witnessed > 0) {
-        if (!isKnown) {
-          plan = Plan.NONE;
+    private void planIfConfirmed() {
+      ProbeReply confirmed = hasPlanned ? null : replies.confirmedLeader();
+      if (confirmed == null) {
+        ProbeReply last = replies.answers().getLast();
+        if (!asksAll && last.lead() != null && !planned.isFor(last, last.lead())) {
+          plan = ProbePlan.NONE;
         }
-      } else if (asksAll || !isKnown || nearby != null) {
-        Beacons.Quorum near = beacons.quorumOf(confirmed, lead, tally.answers());
+        return;
+      }
+      hasPlanned = true;
+      ProbeReply.Lead lead = requireNonNull(confirmed.lead());
+      if (asksAll || !planned.isFor(confirmed, lead) || nearby != null) {
+        Beacons.Quorum near = beacons.quorumOf(confirmed, lead, replies.answers());
         nearby = near == null ? null : new Nearby(near, began);
         List<Beacons.Witness> witnesses = beacons.witnessesOf(confirmed, lead.voters());
         // Where enough are here, only messages can tell this node that it is not cut off.
         if (near != null || fewestOf(confirmed, witnesses).isEmpty()) {
           witnesses = List.of();
         }
-        plan =
-            new Plan(
-                confirmed.term(), lead.voters().index(), fewestOf(confirmed, witnesses), witnesses);
+        plan = ProbePlan.of(confirmed, lead.voters(), witnesses, fewestOf(confirmed, witnesses));
+        surveyLookouts(witnesses, began);
+        plannedAt = began;
       }
     }
 
-    /** The leader, and the first to answer of the others, as far as the witnesses need them. */
-    private List<Member> fewestOf(ProbeReply confirmed, List<Beacons.Witness> witnesses) {
-      Set<String> here = witnesses.stream().map(Beacons.Witness::member).collect(toSet());
-      return tally.supporters(confirmed, here).stream().mapToObj(answered::get).toList();
+    /**
+     * The leader, and the first to answer of the others, as far as the near witnesses need them.
+     */
+    private List<ProbePlan.Voter> fewestOf(ProbeReply confirmed, List<Beacons.Witness> witnesses) {
+      Map<String, Beacons.Witness> byName =
+          witnesses.stream().collect(toMap(Beacons.Witness::member, it -> it));
+      Set<String> here =
+          witnesses.stream()
+              .filter(it -> it.view() != null)
+              .map(Beacons.Witness::member)
+              .collect(toSet());
+      return replies.supporters(confirmed, here).stream()
+          .map(
+              nth -> {
+                String name = replies.answers().get(nth).member();
+                return new ProbePlan.Voter(name, answered.get(nth), byName.get(name));
+              })
+          .toList();
+    }
+  }
+
+  /** A node that seldom probes needs none, and while a member is late every probe makes a plan. */
+  private void surveyLookouts(List<Beacons.Witness> witnesses, long now) {
+    if (now - plannedAt < PLAN_SERVES_NANOS && now - lookoutsSurveyedAt >= SURVEY_NANOS / 2) {
+      lookoutsSurveyedAt = now;
+      lookouts.survey(witnesses, follower.state().nodes());
     }
   }
 }

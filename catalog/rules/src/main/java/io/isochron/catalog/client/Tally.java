@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.wire.ProbeReply;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,10 +19,6 @@ final class Tally {
 
   void add(ProbeReply answer) {
     answers.add(answer);
-  }
-
-  void forgetFirst(int count) {
-    answers.subList(0, count).clear();
   }
 
   List<ProbeReply> answers() {
@@ -42,19 +37,19 @@ final class Tally {
   }
 
   /**
-   * The positions among the answers of the first few that a confirmed leader needs, itself
-   * included, beside the members whose word can be had without asking.
+   * The positions among the answers of the first few that a confirmed leader needs, itself first,
+   * beside the members whose word can be had without asking.
    */
-  BitSet supporters(ProbeReply leader, Set<String> unasked) {
+  List<Integer> supporters(ProbeReply leader, Set<String> unasked) {
     ProbeReply.Electorate voters = requireNonNull(leader.lead()).voters();
-    BitSet chosen = new BitSet();
+    List<Integer> chosen = new ArrayList<>();
     Set<String> agreeing = new HashSet<>(unasked);
     if (agreeing.add(leader.member())) {
-      chosen.set(answers.indexOf(leader));
+      chosen.add(answers.indexOf(leader));
     }
     for (int i = 0; !voters.carries(agreeing::contains); i++) {
       if (answers.get(i).term() <= leader.term() && agreeing.add(answers.get(i).member())) {
-        chosen.set(i);
+        chosen.add(i);
       }
     }
     return chosen;

@@ -1,7 +1,9 @@
 package io.isochron.catalog.wire;
 
 import io.isochron.core.run.MemoryFile;
+import io.isochron.core.run.RisingWords;
 import io.isochron.core.run.SharedWords;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +14,6 @@ import org.jspecify.annotations.Nullable;
 public final class Beacon implements AutoCloseable {
   /** That of a member which can only be probed. */
   public static final Beacon NONE = new Beacon(null);
-
-  /**
-   * Makes every read probe, which is only slower. Set it to time on one machine what a cluster of
-   * many does; see journal/beacons-and-previews.md.
-   */
-  private static final boolean IS_OFF = Boolean.getBoolean("isochron.noBeacons");
 
   private static final int TERM = 0;
   private static final int VOTERS_INDEX = 1;
@@ -38,8 +34,51 @@ public final class Beacon implements AutoCloseable {
   /** Tables that share a word only wait for each other's commits. */
   private static final int TABLE_WORDS = 256;
 
+  /** The highest index that this run's log has had. Zero at a member of format 4. */
+  private static final int LOG_END = FIRST_TABLE_CHANGED + TABLE_WORDS;
+
+  /** How a node finds the beacons on its machine. */
+  @FunctionalInterface
+  public interface Finder {
+    Finder SHARED_MEMORY = name -> SharedWords.open(name).map(View::new);
+
+    Optional<View> open(MemoryFile.Name name);
+  }
+
+  /** One look at a beacon. No word was ahead of these when it began. */
+  public record Sighting(
+      long entry,
+      long stateIndex,
+      long readIndex,
+      RecentChanges changes,
+      long logEnd,
+      long votersIndex,
+      long term) {
+    /** That of a run which has ended, or is elsewhere. It confirms no term. */
+    public static final Sighting NONE =
+        new Sighting(0, 0, 0, RecentChanges.ANY, 0, 0, Long.MAX_VALUE);
+  }
+
   /** Another process's beacon. */
-  public record View(SharedWords words) {
+  public record View(RisingWords words) {
+    public Sighting look(long askersState) {
+      long entry = entry();
+      long stateIndex = stateIndex();
+      long readIndex = readIndex();
+      RecentChanges changes = changesAfter(askersState, readIndex);
+      long logEnd = logEnd();
+      long votersIndex = votersIndex();
+      // Read last, since a member goes on showing what it applies once it has been deposed.
+      long term = words.get(TERM);
+      return words.hasWriter()
+          ? new Sighting(entry, stateIndex, readIndex, changes, logEnd, votersIndex, term)
+          : Sighting.NONE;
+    }
+
+    public long logEnd() {
+      return words.get(LOG_END);
+    }
+
     /** A run that has ended says nothing of the member, which may have voted since. */
     public boolean knowsNoTermAfter(long term) {
       return words.get(TERM) <= term && words.hasWriter();
@@ -86,15 +125,15 @@ public final class Beacon implements AutoCloseable {
     }
   }
 
-  private final SharedWords.@Nullable Writer words;
+  private final RisingWords.@Nullable Writer words;
 
-  private Beacon(SharedWords.@Nullable Writer words) {
+  public Beacon(RisingWords.@Nullable Writer words) {
     this.words = words;
   }
 
   /** One that shows nothing where the system cannot share memory. */
   public static Beacon create() {
-    return IS_OFF ? NONE : new Beacon(SharedWords.Writer.create().orElse(null));
+    return new Beacon(SharedWords.Writer.create().orElse(null));
   }
 
   public MemoryFile.@Nullable Name name() {
@@ -109,6 +148,11 @@ public final class Beacon implements AutoCloseable {
   /** Before a leader sends anyone the entry at this index, which sets the voters. */
   public void showVoters(long index) {
     raise(VOTERS_INDEX, index);
+  }
+
+  /** As the member starts, and before it takes or sends anyone the entry at this index. */
+  public void showLogged(long index) {
+    raise(LOG_END, index);
   }
 
   /** Begins to show what the state at an index changes. {@link #showApplied} ends that. */

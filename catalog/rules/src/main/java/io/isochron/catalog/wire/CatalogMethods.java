@@ -10,6 +10,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
+import io.isochron.core.run.MemoryFile;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
 import java.time.Duration;
@@ -66,6 +67,10 @@ public final class CatalogMethods {
   /** Answered by every member that has passed its start gate, whether or not it leads. */
   public static final Method<Probe, ProbeReply> PROBE =
       Method.of("catalog.probe", Lane.LOOKUP, Probe.class, ProbeReply.class);
+
+  /** Any node of format 5 says what a beacon on its machine shows. */
+  public static final Method<Look, Beacon.Sighting> LOOK =
+      Method.of("catalog.look", Lane.LOOKUP, Look.class, Beacon.Sighting.class);
 
   /** The same members say what their logs hold after the caller's state. */
   public static final Method<Known, Tail> TAIL =
@@ -167,6 +172,9 @@ public final class CatalogMethods {
 
   /** Names the last place in the log that the caller knows to be committed, or 0, and its state. */
   public record Probe(UUID clusterId, long committed, long stateIndex) {}
+
+  /** Names one run of a member, and the index of the caller's state. */
+  public record Look(String member, MemoryFile.Name beacon, long stateIndex) {}
 
   /**
    * The end of a member's log.

@@ -39,6 +39,10 @@ public record ProbeReply(
       return isMajority(current, agrees) && (former.isEmpty() || isMajority(former, agrees));
     }
 
+    public boolean includes(String member) {
+      return current.contains(member) || former.contains(member);
+    }
+
     private static boolean isMajority(Set<String> voters, Predicate<String> agrees) {
       int votes = 0;
       for (String voter : voters) {

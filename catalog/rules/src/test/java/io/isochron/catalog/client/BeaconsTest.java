@@ -56,7 +56,7 @@ class BeaconsTest {
       var voters = new ProbeReply.Electorate(1, Set.of("a", "b", "c"), Set.of());
       var lead = new ProbeReply.Lead(9, voters);
       var late = new ProbeReply("a", 1, false, lead, 9, 9, leading.name(), RecentChanges.ANY);
-      Beacons beacons = new Beacons();
+      Beacons beacons = new Beacons(Beacon.Finder.SHARED_MEMORY);
       beacons.note(late);
       assertThat(beacons.witnessesOf(late, voters)).hasSize(1);
 
@@ -74,21 +74,27 @@ class BeaconsTest {
       beacon.showApplied(8, 7, 6);
       Beacon.View view = new Beacon.View(SharedWords.open(beacon.name()).orElseThrow());
       var voters = new ProbeReply.Electorate(1, Set.of("a", "b", "c"), Set.of());
-      var witness = new Beacons.Witness("a", view, 1, voters);
+      var witness = new Beacons.Witness("a", beacon.name(), view, 1, voters);
 
       var lead = new ProbeReply.Lead(8, voters);
-      assertThat(witness.answer(5))
+      assertThat(witness.answer(view.look(5), 8))
           .isEqualTo(new ProbeReply("a", 1, false, lead, 7, 6, null, new RecentChanges(3, 0b100)));
-      assertThat(witness.answer(6).changes()).isEqualTo(new RecentChanges(3, 0));
+      assertThat(witness.answer(view.look(6), 8).changes()).isEqualTo(new RecentChanges(3, 0));
       beacon.beginChange(9, 4);
-      assertThat(witness.answer(5).changes()).as("during a change").isEqualTo(RecentChanges.ANY);
+      assertThat(witness.answer(view.look(5), 8).changes())
+          .as("during a change")
+          .isEqualTo(RecentChanges.ANY);
 
       beacon.showVoters(10);
-      assertThat(witness.answer(5)).isNull();
-      var follower = new Beacons.Witness("a", view, 1, null);
-      assertThat(follower.answer(5)).isNotNull();
+      assertThat(witness.answer(view.look(5), 8)).isNull();
+      var follower = new Beacons.Witness("a", beacon.name(), view, 1, null);
+      assertThat(follower.answer(view.look(5), 8)).isNotNull();
+      for (long end = 7; end <= 9; end++) {
+        beacon.showLogged(end);
+        assertThat(follower.answer(view.look(5), 8).quiet()).isEqualTo(end == 8);
+      }
       beacon.showTerm(2);
-      assertThat(follower.answer(5)).isNull();
+      assertThat(follower.answer(view.look(5), 8)).isNull();
     }
   }
 }
