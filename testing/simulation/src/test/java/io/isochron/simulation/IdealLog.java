@@ -1,9 +1,11 @@
 package io.isochron.simulation;
 
 import io.isochron.catalog.machine.Bookkeeping;
+import io.isochron.catalog.machine.Decision;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.member.Decider;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.recovery.KeptLog;
@@ -18,14 +20,17 @@ import io.isochron.testkit.sim.SimProcess;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,12 +39,17 @@ import java.util.stream.Stream;
  * Stands in for Raft, with just its guarantees. An entry commits once a majority holds it, and an
  * election by any majority loses the entries that its winner lacks. Members lag in what they hold
  * and in what they apply. One that is cut off keeps its term, and may go on believing that it
- * leads. An append may fail and yet commit.
+ * leads. An append may fail and yet commit, be lost, or not get the index that was foreseen.
  */
 final class IdealLog {
-  /** An entry without bytes is the no-op that begins a term. */
+  /** An entry without bytes is a no-op of the log's own, such as begins a term. */
   private record Logged(
-      long term, Instant at, byte[] bytes, CompletableFuture<Outcome> outcome, Member by) {}
+      long term,
+      Instant at,
+      byte[] bytes,
+      Request asked,
+      CompletableFuture<Outcome> outcome,
+      Member by) {}
 
   /** What a member keeps across restarts. */
   private static final class Seat {
@@ -91,7 +101,7 @@ final class IdealLog {
         .filter(node -> node.role().equals(Node.CATALOG))
         .forEach(node -> seats.put(node.name(), new Seat()));
     Entry first = new Entry(Instant.EPOCH, new Request.Bootstrap(SimDisk.CLUSTER, nodes));
-    entries.add(new Logged(0, referee.now(), first.encode(), null, null));
+    entries.add(new Logged(0, referee.now(), first.encode(), first.request(), null, null));
   }
 
   /** A member that replays what it holds into a fresh replica, and then follows the leader. */
@@ -156,7 +166,7 @@ final class IdealLog {
     offset = snapshot.machine().state().index() - 1;
     term = newTerm;
     entries.clear();
-    entries.add(new Logged(term, referee.now(), null, null, null));
+    entries.add(new Logged(term, referee.now(), null, null, null, null));
     committed = 1;
     leader = null;
     stranded = null;
@@ -203,7 +213,7 @@ final class IdealLog {
     entries.subList(winner.held, entries.size()).clear();
     leader = winner.run;
     leader.leads = true;
-    leader.log(null, null);
+    leader.log(null, null, null);
   }
 
   /** Mostly a moment, and now and then long enough for clients to act meanwhile. */
@@ -212,12 +222,17 @@ final class IdealLog {
         world.random().nextInt(world.random().nextInt(30) == 0 ? 100_000_000 : 1_000_000));
   }
 
-  final class Member implements ReplicatedLog {
+  final class Member implements ReplicatedLog, Decider.Log {
     private final Seat seat;
     private final SimProcess process;
     private final Replica replica;
     private final Beacon beacon;
     private final List<CompletableFuture<Outcome>> unanswered = new ArrayList<>();
+    private final Decider decider;
+
+    /** What has been written, and has yet to reach the log. */
+    private final Deque<Runnable> writes = new ArrayDeque<>();
+
     private int commitIndex;
     private int applied;
     private long appliedTerm;
@@ -228,25 +243,69 @@ final class IdealLog {
       this.seat = seat;
       this.process = process;
       this.replica = replica;
+      decider = new Decider(replica, this, process);
     }
 
     @Override
     public CompletableFuture<Outcome> append(Entry entry) {
+      return decider.append(entry, null);
+    }
+
+    @Override
+    public CompletableFuture<Outcome> append(
+        Entry entry, LongFunction<CompletableFuture<?>> proof) {
+      return decider.append(entry, proof);
+    }
+
+    @Override
+    public boolean leadsIn(long inTerm) {
+      return isLeader() && seat.term == inTerm;
+    }
+
+    @Override
+    public long nextIndex() {
+      return offset + seat.held + writes.size() + 1;
+    }
+
+    @Override
+    public void fail(Throwable cause) {
+      process.halt(cause);
+    }
+
+    @Override
+    public CompletableFuture<Outcome> write(Entry entry) {
+      return write(entry, entry.request());
+    }
+
+    @Override
+    public CompletableFuture<Outcome> write(Decision decision) {
+      SideBySide.check(decision);
+      return write(decision.entry(), decision.asked().request());
+    }
+
+    private CompletableFuture<Outcome> write(Entry entry, Request asked) {
+      byte[] bytes = Decider.encoded(entry);
       CompletableFuture<Outcome> outcome = new CompletableFuture<>();
       unanswered.removeIf(CompletableFuture::isDone);
       unanswered.add(outcome);
-      process.after(
-          lag(),
+      writes.add(
           () -> {
+            int mishap = world.random().nextInt(400);
             if (leads && leader == this) {
-              log(entry.encode(), outcome);
+              if (mishap == 0) {
+                log(null, null, null); // It takes the index that the entry counted on.
+              }
+              if (mishap != 1) {
+                log(bytes, asked, outcome);
+              }
             } else if (leads) {
               seat.strays = true;
             }
-            if (!leads || world.random().nextInt(100) == 0) {
+            if (!leads || mishap > 0 && mishap <= 5) {
               fail(outcome);
             }
           });
+      process.after(lag(), () -> writes.remove().run());
       return outcome;
     }
 
@@ -254,8 +313,8 @@ final class IdealLog {
       outcome.completeExceptionally(SqlState.NODE_UNREACHABLE.error("lost the lead"));
     }
 
-    private void log(byte[] bytes, CompletableFuture<Outcome> outcome) {
-      entries.add(new Logged(term, referee.now(), bytes, outcome, this));
+    private void log(byte[] bytes, Request asked, CompletableFuture<Outcome> outcome) {
+      entries.add(new Logged(term, referee.now(), bytes, asked, outcome, this));
       seat.held = entries.size();
       showLog();
       replicate();
@@ -302,7 +361,7 @@ final class IdealLog {
         seat.term = later;
         leads = false;
         List<CompletableFuture<Outcome>> lost = List.copyOf(unanswered);
-        process.after(Duration.ZERO, () -> lost.forEach(Member::fail));
+        process.after(Duration.ZERO, () -> lost.forEach(it -> fail(it)));
       }
     }
 
@@ -323,11 +382,11 @@ final class IdealLog {
           CatalogState before = replica.state();
           Outcome outcome =
               replica.apply(entry.term(), offset + applied, entry.bytes(), offset + applied);
-          Request request = Entry.decode(entry.bytes()).request();
+          Request request = entry.asked();
           if (Bookkeeping.includes(request) && !replica.state().readsAs(before)) {
             throw new AssertionError("what counts as bookkeeping has changed a read: " + request);
           }
-          referee.applied(entry.bytes(), entry.at(), replica.state());
+          referee.applied(request, entry.at(), replica.state());
           if (entry.by() == this) {
             entry.outcome().complete(outcome);
           }

@@ -3,7 +3,6 @@ package io.isochron.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
-import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
@@ -91,7 +90,7 @@ final class Referee {
   }
 
   /** Takes the state that a member has after an entry, which the leader logged at a true time. */
-  void applied(byte[] entry, Instant loggedAt, CatalogState state) {
+  void applied(Request request, Instant loggedAt, CatalogState state) {
     if (state.index() <= last.index()) {
       return;
     }
@@ -99,8 +98,7 @@ final class Referee {
     if (stampsCount) {
       assertThat(state.stampedAt()).as("a stamp").isBefore(now().plus(SLACK));
     }
-    if (Entry.decode(entry).request() instanceof Request.Submit submit
-        && submit.boot().node().startsWith(Node.CATALOG)) {
+    if (request instanceof Request.Submit submit && submit.boot().node().startsWith(Node.CATALOG)) {
       if (submit.command() instanceof Command.RaiseFloor raise) {
         requireOld(raise.floor(), state);
       }

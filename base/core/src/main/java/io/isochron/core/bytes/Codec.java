@@ -1,5 +1,7 @@
 package io.isochron.core.bytes;
 
+import java.lang.reflect.Type;
+
 /**
  * Turns values of one type into bytes and back. Bytes that leave the process may be read by another
  * release, so they are {@link #versioned}, or {@link #inFormat} that of the file which holds them.
@@ -54,5 +56,10 @@ public interface Codec<T> {
    */
   static <T> Codec<T> of(Class<T> type) {
     return DerivedCodecs.of(type);
+  }
+
+  /** The same for the declared type of a component, which may be a list, a set or a map. */
+  static Codec<Object> ofDeclared(Type type) {
+    return DerivedCodecs.ofType(type);
   }
 }

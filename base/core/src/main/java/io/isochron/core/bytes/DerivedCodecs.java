@@ -276,7 +276,7 @@ final class DerivedCodecs {
     return found;
   }
 
-  private static Codec<Object> ofType(Type type) {
+  static Codec<Object> ofType(Type type) {
     if (!(type instanceof ParameterizedType generic)) {
       return CACHE.computeIfAbsent((Class<?>) type, Lazy::new);
     }

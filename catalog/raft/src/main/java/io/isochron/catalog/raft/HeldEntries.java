@@ -2,13 +2,13 @@ package io.isochron.catalog.raft;
 
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.machine.Result;
 import io.isochron.catalog.machine.SecondZone;
 import io.isochron.core.error.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +26,10 @@ final class HeldEntries {
    * @param bytes the command as it is to run; empty for an entry of Raft's own
    */
   record Held(LogEntryProto logged, byte[] bytes, CompletableFuture<Outcome> outcome) {
+    boolean isResult() {
+      return logged.hasStateMachineLogEntry() && Entry.decode(bytes).request() instanceof Result;
+    }
+
     Held missingItsZone(long verdict) {
       return new Held(
           logged, Entry.decode(bytes).with(new SecondZone.Missed(verdict)).encode(), outcome);
@@ -61,16 +65,27 @@ final class HeldEntries {
     if (zone instanceof SecondZone.Awaited) {
       undecided.add(logged.getIndex());
     } else if (zone instanceof SecondZone.Verdict(long through, boolean reached)) {
-      Set<Long> decided = undecided.headSet(through, true);
+      NavigableSet<Long> decided = undecided.headSet(through, true);
       if (!reached) {
         lastRefusal = logged.getIndex();
-        decided.forEach(
-            index ->
-                entries.computeIfPresent(index, (_, it) -> it.missingItsZone(logged.getIndex())));
+        if (!decided.isEmpty()) {
+          refuse(decided, logged.getIndex());
+        }
       }
       decided.clear();
     }
     return held.outcome;
+  }
+
+  /** Each result so far was decided on those that are refused, and so goes with them. */
+  private void refuse(NavigableSet<Long> decided, long verdict) {
+    for (Held held : List.copyOf(entries.tailMap(decided.first(), true).values())) {
+      long index = held.logged.getIndex();
+      if (decided.contains(index) || held.isResult()) {
+        entries.put(index, held.missingItsZone(verdict));
+        undecided.remove(index);
+      }
+    }
   }
 
   /** Takes out those that can run now, in order. */

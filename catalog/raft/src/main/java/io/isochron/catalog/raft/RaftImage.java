@@ -66,7 +66,7 @@ record RaftImage(long term, Snapshot snapshot, List<byte[]> entries) {
       } else if (entry.hasConfigurationEntry()) {
         committed = beforeChange;
       } else if (entry.hasStateMachineLogEntry()
-          && Entry.decode(entry.getStateMachineLogEntry().getLogData().toByteArray()).request()
+          && Entry.decode(entry.getStateMachineLogEntry().getLogData().toByteArray()).subject()
               instanceof Request.MarkSpare mark
           && mark.spare()) {
         demotion = Position.of(TermIndex.valueOf(entry));

@@ -5,6 +5,7 @@ import static io.isochron.core.error.Invariants.invariant;
 import io.isochron.catalog.history.History;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.member.Decider;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.wire.Beacon;
@@ -36,6 +37,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -64,9 +66,6 @@ import org.slf4j.LoggerFactory;
 
 /** One run of a Ratis server. Thread-safe. */
 final class RatisLog implements ReplicatedLog, AutoCloseable {
-  /** Leaves room for Ratis's own fields in {@link RatisSettings#LARGEST_APPEND}. */
-  private static final int LARGEST_ENTRY_BYTES = 3 << 20;
-
   /** How many elections in a row a quiet log may show. It bounds the work of a probe. */
   private static final int MOST_NO_OPS = 8;
 
@@ -86,6 +85,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final RatisMachine machine;
   private final Installs installs;
   private final ZoneVerdicts verdicts;
+  private final Decider decider;
   private final NetworkRpc rpc;
   private final ElectionTimeouts pace;
   private final Consumer<Throwable> onBadDisk;
@@ -178,6 +178,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     pace.govern(division);
     RatisInternals.answerFromTheLog(division, machine::isLogThread);
     machine.follow(division.getRaftLog());
+    decider = new Decider(replica, new Entries(), scheduler);
     verdicts = new ZoneVerdicts(this, machine.held(), pace, scheduler);
     machine.whenHeld(verdicts::wake);
     int segmentBytes = RatisSettings.segmentBytes(settings.snapshotEntries());
@@ -294,18 +295,54 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public CompletableFuture<Outcome> append(Entry entry) {
-    return commit(verdicts.mark(entry)).thenCompose(RatisMachine.Answer::outcome);
+    return decider.append(entry, null);
   }
 
-  /** Completes once an entry has committed, which may be before it runs. */
-  CompletableFuture<RatisMachine.Answer> commit(Entry entry) {
-    byte[] bytes = entry.encode();
-    if (bytes.length > LARGEST_ENTRY_BYTES) {
-      return CompletableFuture.failedFuture(
-          SqlState.LIMIT_EXCEEDED.error(
-              "a catalog command may take %d bytes, not %d; change fewer tables at once"
-                  .formatted(LARGEST_ENTRY_BYTES, bytes.length)));
+  @Override
+  public CompletableFuture<Outcome> append(Entry entry, LongFunction<CompletableFuture<?>> proof) {
+    return decider.append(entry, proof);
+  }
+
+  /** This log as its decider sees it. */
+  private final class Entries implements Decider.Log {
+    @Override
+    public long term() {
+      return RatisLog.this.term();
     }
+
+    @Override
+    public boolean leadsIn(long term) {
+      return machine.ledTerm() == term && isLeader();
+    }
+
+    @Override
+    public long nextIndex() {
+      return whileOpen(() -> division.getRaftLog().getNextIndex());
+    }
+
+    @Override
+    public Entry mark(Entry entry) {
+      return verdicts.mark(entry);
+    }
+
+    @Override
+    public CompletableFuture<Outcome> write(Entry entry) {
+      return submit(entry).thenCompose(RatisMachine.Answer::outcome);
+    }
+
+    @Override
+    public void fail(Throwable cause) {
+      RatisLog.this.fail(cause);
+    }
+  }
+
+  /** Logs an entry as it is. Completes once it has committed, which may be before it runs. */
+  CompletableFuture<RatisMachine.Answer> commit(Entry entry) {
+    return decider.betweenResults(() -> submit(entry));
+  }
+
+  private CompletableFuture<RatisMachine.Answer> submit(Entry entry) {
+    byte[] bytes = Decider.encoded(entry);
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(client)

@@ -2,6 +2,7 @@ package io.isochron.catalog.raft;
 
 import io.isochron.catalog.history.History;
 import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.machine.Rules;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.IsochronException;
@@ -269,7 +270,10 @@ final class RatisMachine extends BaseStateMachine {
     Outcome outcome =
         replica.apply(entry.logged().getTerm(), index, entry.bytes(), committed.getAsLong());
     // A release without that bug must not replay the entry, and accept it.
-    owesSnapshot |= outcome.refusal() != null && outcome.refusal().state() == SqlState.INTERNAL;
+    owesSnapshot |=
+        before.formatVersion() < Rules.VERSION
+            && outcome.refusal() != null
+            && outcome.refusal().state() == SqlState.INTERNAL;
     if (replica.needsSpill()) {
       beginSnapshot();
     }

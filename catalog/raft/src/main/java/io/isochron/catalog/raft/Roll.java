@@ -35,15 +35,15 @@ record Roll(Position last, Set<String> present, Set<String> left, Map<String, St
         .map(entry -> Entry.decode(entry.getStateMachineLogEntry().getLogData().toByteArray()))
         .forEach(
             entry -> {
-              if (entry.request() instanceof Request.Seat(Node member)) {
+              if (entry.subject() instanceof Request.Seat(Node member)) {
                 addresses.putIfAbsent(member.name(), member.address());
                 if (present.add(member.name()) && member.spare()) {
                   spares.add(member.name());
                 }
-              } else if (entry.request()
+              } else if (entry.subject()
                   instanceof Request.MarkSpare(String member, boolean spare)) {
                 var _ = spare ? spares.add(member) : spares.remove(member);
-              } else if (entry.request() instanceof Request.Unseat(String member)) {
+              } else if (entry.subject() instanceof Request.Unseat(String member)) {
                 present.remove(member);
                 left.add(member);
               }

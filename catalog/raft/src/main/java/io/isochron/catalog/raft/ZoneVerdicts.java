@@ -40,7 +40,7 @@ final class ZoneVerdicts {
     this.scheduler = scheduler;
   }
 
-  /** An entry as it is to be logged. Only running a command shows whether it makes a delta. */
+  /** A request as the rules are to see it. Only they show whether it makes a delta. */
   Entry mark(Entry entry) {
     if (!(entry.request() instanceof Request.Submit)
         || Format.written() < 4

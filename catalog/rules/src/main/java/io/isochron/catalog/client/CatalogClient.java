@@ -19,6 +19,7 @@ import io.isochron.catalog.wire.CatalogMethods.Proposal;
 import io.isochron.catalog.wire.CatalogMethods.Query;
 import io.isochron.catalog.wire.CatalogMethods.Search;
 import io.isochron.catalog.wire.Replicated;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.Failure;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -40,6 +41,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -342,8 +344,9 @@ public final class CatalogClient implements Catalog, AutoCloseable {
       submit = new Request.Submit(boot, nextSequence++, unsettled.first(), command);
     }
     try {
-      Proposal proposal = new Proposal(clusterId, submit);
-      return retry(() -> leader.call(CatalogMethods.SUBMIT, proposal, ATTEMPT), deadline)
+      AtomicBoolean isFirst = new AtomicBoolean(Format.written() >= 5);
+      Supplier<Proposal> proposal = () -> new Proposal(clusterId, submit, isFirst.getAndSet(false));
+      return retry(() -> leader.call(CatalogMethods.SUBMIT, proposal.get(), ATTEMPT), deadline)
           .filter(outcome -> isLoneCommit(command, outcome) || isShown(outcome, deadline))
           .orElseThrow(
               () ->

@@ -4,9 +4,10 @@ import static io.isochron.core.error.Invariants.invariant;
 
 import io.isochron.catalog.feed.Feed;
 import io.isochron.catalog.feed.Landmark;
+import io.isochron.catalog.format4.Rules;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Labels;
-import io.isochron.catalog.machine.Rules;
+import io.isochron.catalog.machine.Result;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
@@ -16,6 +17,7 @@ import io.isochron.catalog.wire.CatalogMethods.Known;
 import io.isochron.catalog.wire.CatalogMethods.News;
 import io.isochron.catalog.wire.CatalogMethods.Preview;
 import io.isochron.catalog.wire.Seen;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -167,8 +169,12 @@ final class CatalogMirror {
   }
 
   private CatalogState replay(CatalogState state, Event event) {
+    Entry entry = Entry.decode(event.entry());
     CatalogState next =
-        Rules.apply(state, event.index(), Entry.decode(event.entry()), Labels.NONE).state();
+        entry.request() instanceof Result result
+            ? result.stateAfter(state)
+            : Rules.apply(state, event.index(), entry, Labels.NONE).state();
+    Format.adopt(next.formatVersion(), "the cluster");
     invariant(
         next.index() == event.index(),
         "an entry that changed the leader's state changes a follower's");

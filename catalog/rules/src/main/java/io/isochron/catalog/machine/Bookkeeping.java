@@ -18,6 +18,7 @@ public final class Bookkeeping {
   public static boolean includes(Request request) {
     return switch (request) {
       case Request.Barrier _, Request.Padding _, Request.ReadClocks _, Request.Start _ -> true;
+      case Result result -> result.keepsReads();
       case Request.Submit submit -> includes(submit.command());
       default -> false;
     };

@@ -55,6 +55,11 @@ public record Entry(
     return new Entry(Instant.EPOCH, request);
   }
 
+  /** What it asks of the list of members, whether as a request or as the result of one. */
+  public Request subject() {
+    return request instanceof Result result && result.about() != null ? result.about() : request;
+  }
+
   public byte[] encode() {
     return CODEC.encode(this);
   }

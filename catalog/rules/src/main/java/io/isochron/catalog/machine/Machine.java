@@ -1,11 +1,15 @@
 package io.isochron.catalog.machine;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +24,26 @@ public final class Machine {
   /** The answers kept for one run. Past that, the oldest is settled whether or not it was heard. */
   static final int MOST_ANSWERS = 4096;
 
-  /** All that a machine remembers, for snapshots. */
-  public record Image(CatalogState state, Map<String, Run> runs) {}
+  /**
+   * All that a machine remembers, for snapshots.
+   *
+   * @param lastResult the serial of the last {@link Result} that took effect; negated if that one
+   *     missed its second zone instead
+   * @param parted whether a result has missed its second zone since the state last changed
+   */
+  public record Image(
+      CatalogState state,
+      Map<String, Run> runs,
+      @Since(5) long lastResult,
+      @Since(5) boolean parted) {
+    public Image(CatalogState state, Map<String, Run> runs) {
+      this(state, runs, 0, false);
+    }
+
+    @Nullable Run runOf(String node) {
+      return runs.get(node);
+    }
+  }
 
   /**
    * What the latest run of a node has been told.
@@ -33,6 +55,8 @@ public final class Machine {
   private final Labels labels;
   private CatalogState state;
   private PSortedMap<String, Run> runs;
+  private long lastResult;
+  private boolean parted;
 
   public Machine(Labels labels) {
     this(new Image(CatalogState.UNFORMED, Map.of()), labels);
@@ -42,10 +66,12 @@ public final class Machine {
     this.labels = labels;
     state = image.state();
     runs = Draft.persistent(image.runs());
+    lastResult = image.lastResult();
+    parted = image.parted();
   }
 
   public Image image() {
-    return new Image(state, runs);
+    return new Image(state, runs, lastResult, parted);
   }
 
   /**
@@ -60,19 +86,63 @@ public final class Machine {
           case Request.Submit submit -> submit(index, entry, submit);
           default -> runRules(index, entry);
         };
-    boolean nodeLeft = step.state().nodes().size() < state.nodes().size();
-    state = step.state();
+    advance(step.state());
+    return step;
+  }
+
+  /** Whether a result at this place in the log was decided for it, and on this machine's memory. */
+  public boolean isNext(Result result, long term, long index) {
+    Result.Place place = result.place();
+    return place.term() == term && place.index() == index && place.after() == lastResult;
+  }
+
+  /** Takes over what the leader's machine did, and runs no rule. */
+  public void accept(Result result, Step step) {
+    if (result.about() instanceof Request.Start start) {
+      begin(start, step.outcome());
+    } else if (result.sender() != null) {
+      remember(result.sender(), step.outcome());
+    }
+    parted &= step.state().index() == state.index();
+    lastResult = result.place().serial();
+    advance(step.state());
+  }
+
+  /**
+   * Refuses a result that may be in one zone only, or that was decided on one which may. A recovery
+   * from a log without the verdict would keep it, so the refusal rests on that entry.
+   */
+  public Outcome miss(Result result, long verdict) {
+    lastResult = -result.place().serial();
+    parted = true;
+    Result.Sender sender = result.sender();
+    Run run = sender == null ? null : runs.get(sender.boot().node());
+    if (sender == null
+        || run == null
+        || result.keepsReads()
+        || !state.isCurrent(sender.boot())
+        || sender.sequence() < run.settled()
+        || run.answers().containsKey(sender.sequence())) {
+      return Outcome.ofVoidEntry(state);
+    }
+    Outcome refusal = Outcome.missingItsZone(state, verdict);
+    remember(sender, refusal);
+    return refusal;
+  }
+
+  private void advance(CatalogState next) {
+    boolean nodeLeft = next.nodes().size() < state.nodes().size();
+    state = next;
     if (nodeLeft) {
       runs =
           runs.minusAll(
               runs.keySet().stream().filter(name -> !state.nodes().containsKey(name)).toList());
     }
-    return step;
   }
 
   /**
-   * Every member meets a bug in a rule, and again at each start, so it must stop none. A full stack
-   * or heap is one member's own trouble: the others may have accepted the entry.
+   * A bug in a rule must stop no member, since the next would meet it too. A full stack or heap is
+   * one member's own trouble.
    */
   private Step runRules(long index, Entry entry) {
     try {
@@ -107,9 +177,13 @@ public final class Machine {
     }
     Step step = runRules(index, entry);
     if (step.outcome().refusal() == null) {
-      runs = runs.plus(start.node(), new Run(start.nonce(), step.outcome(), 0, Map.of()));
+      begin(start, step.outcome());
     }
     return step;
+  }
+
+  private void begin(Request.Start start, Outcome outcome) {
+    runs = runs.plus(start.node(), new Run(start.nonce(), outcome, 0, Map.of()));
   }
 
   private Step submit(long index, Entry entry, Request.Submit submit) {
@@ -131,15 +205,21 @@ public final class Machine {
     if (!step.deltas().isEmpty()) {
       step = new Step(step.state(), step.outcome().asCommit(), step.deltas(), step.events());
     }
+    remember(new Result.Sender(submit.boot(), submit.sequence(), submit.settled()), step.outcome());
+    return step;
+  }
+
+  private void remember(Result.Sender sender, Outcome outcome) {
+    String node = sender.boot().node();
+    Run run = requireNonNull(runs.get(node));
     PSortedMap<Long, Outcome> answers =
-        Draft.persistent(run.answers()).plus(submit.sequence(), step.outcome());
-    long settled = Math.max(run.settled(), submit.settled());
+        Draft.persistent(run.answers()).plus(sender.sequence(), outcome);
+    long settled = Math.max(run.settled(), sender.settled());
     while (!answers.isEmpty() && (answers.firstKey() < settled || answers.size() > MOST_ANSWERS)) {
       settled = Math.max(settled, answers.firstKey() + 1);
       answers = answers.minusFirstEntry();
     }
     runs = runs.plus(node, new Run(run.nonce(), run.started(), settled, answers));
-    return step;
   }
 
   private Step unknown(String why) {

@@ -5,6 +5,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.bytes.Since;
 import io.isochron.core.error.Failure;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ public record Outcome(
     this(index, delta, refusal, false, 0);
   }
 
-  Outcome decidedAt(long entry) {
+  public Outcome decidedAt(long entry) {
     return new Outcome(index, delta, refusal, committed, entry);
   }
 
@@ -39,7 +40,22 @@ public record Outcome(
     return new Outcome(index, delta, refusal, true, answer);
   }
 
-  static Outcome refused(CatalogState state, IsochronException refusal) {
+  /** That of a change which no member in a second zone has stored, by a verdict or else 0. */
+  static Outcome missingItsZone(CatalogState state, long verdict) {
+    return refused(
+            state,
+            SqlState.UNAVAILABLE.error(
+                "a commit needs disks in two zones, but no catalog member in a second zone has stored it, and nothing was saved; see sys.nodes"))
+        .decidedAt(verdict);
+  }
+
+  /** That of an entry which was not meant for its place in the log. Its sender asks again. */
+  public static Outcome ofVoidEntry(CatalogState state) {
+    return refused(
+        state, SqlState.NODE_UNREACHABLE.error("the log has gone another way; ask again"));
+  }
+
+  public static Outcome refused(CatalogState state, IsochronException refusal) {
     return new Outcome(state.index(), state.lastDelta(), Failure.of(refusal));
   }
 

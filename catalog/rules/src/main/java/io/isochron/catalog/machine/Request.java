@@ -11,7 +11,24 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What one log entry asks for. */
-public sealed interface Request {
+public sealed interface Request
+    permits Request.Barrier,
+        Request.Padding,
+        Request.ReadClocks,
+        Request.InheritDoubts,
+        Request.Bootstrap,
+        Request.Start,
+        Request.Submit,
+        Request.Seat,
+        Request.MarkSpare,
+        Request.Unseat,
+        Request.Recover,
+        Result {
+  /** Such a request needs no rules, and is logged as it is in every version. */
+  default boolean changesNothing() {
+    return this instanceof Barrier || this instanceof Padding;
+  }
+
   /** Changes nothing. That it commits proves that the member who logged it still led. */
   record Barrier() implements Request {}
 

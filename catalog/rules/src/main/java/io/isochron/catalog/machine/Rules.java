@@ -7,26 +7,32 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 
-/** The function from a state and an entry to the next state. Members and followers all run it. */
+/** The function from a state and an entry to the next state. Only the leader runs it. */
 public final class Rules {
+
+  /** From this version on, these rules hold, and the log has their results. */
+  public static final int VERSION = 5;
 
   private Rules() {}
 
+  /** Whether an entry falls under the rules of format 4, which every node runs for itself. */
+  public static boolean areFrozenFor(CatalogState state, Entry entry) {
+    return (state.index() == 0 ? entry.format() : state.formatVersion()) < VERSION;
+  }
+
   /** A refusal returns the state that it was given, unless it also rolls a write back. */
   public static Step apply(CatalogState state, long index, Entry entry, Labels labels) {
-    Step step = Clocks.note(state, entry, step(state, index, entry, labels));
-    if (entry.zone() instanceof SecondZone.Missed(long verdict)) {
-      step =
-          step.deltas().isEmpty()
-              ? MissedCommits.withoutDelta(step, entry, verdict)
-              : MissedCommits.refuse(state, index, entry, verdict);
+    if (areFrozenFor(state, entry)) {
+      return io.isochron.catalog.format4.Rules.apply(state, index, entry, labels);
     }
-    ClusterVersion.adopt(step.state());
-    return step;
+    Step step = Clocks.note(state, entry, step(state, index, entry, labels));
+    return entry.zone() instanceof SecondZone.Missed && !step.deltas().isEmpty()
+        ? Step.unchanged(state, Outcome.missingItsZone(state, 0))
+        : step;
   }
 
   private static Step step(CatalogState state, long index, Entry entry, Labels labels) {
-    if (entry.request() instanceof Request.Barrier || entry.request() instanceof Request.Padding) {
+    if (entry.request().changesNothing()) {
       return Step.unchanged(state, new Outcome(state.index(), state.lastDelta(), null));
     }
     Draft draft =
@@ -70,6 +76,7 @@ public final class Rules {
   private static void run(Draft draft, Request request) {
     switch (request) {
       case Request.Barrier _, Request.Padding _, Request.ReadClocks _, Request.InheritDoubts _ -> {}
+      case Result _ -> throw SqlState.INVALID_PARAMETER.error("a result is no request");
       case Request.Bootstrap bootstrap -> Nodes.bootstrap(draft, bootstrap);
       case Request.Start start -> Nodes.start(draft, start);
       case Request.Seat seat -> Nodes.join(draft, seat.member());

@@ -13,7 +13,7 @@ import java.util.List;
 public record Step(
     CatalogState state, Outcome outcome, List<DeltaRecord> deltas, List<EventRecord> events) {
   /** An answer from a state that stays as it is. */
-  static Step unchanged(CatalogState state, Outcome outcome) {
+  public static Step unchanged(CatalogState state, Outcome outcome) {
     return new Step(state, outcome, List.of(), List.of());
   }
 }

@@ -36,7 +36,7 @@ import java.util.function.Supplier;
 public final class CatalogServer {
   private static final Duration SECOND_ZONE_WAIT = Duration.ofMillis(800);
 
-  private record Attempt(long term, Object sender, long sequence) {}
+  private record Attempt(long term, Object sender, long sequence, boolean isFirst) {}
 
   private final Map<Attempt, CompletableFuture<Outcome>> underWay = new ConcurrentHashMap<>();
   private final String name;
@@ -68,6 +68,7 @@ public final class CatalogServer {
   }
 
   public void serve(Network network) {
+    LeadProofs proofs = new LeadProofs(name, replica, log, network);
     clock.onReading(this::logIfNew);
     network.serve(Format2Doubts.INHERIT, doubts -> log.append(clock.stamp(doubts)));
     network.serve(CatalogMethods.LEADER, _ -> leading());
@@ -77,7 +78,8 @@ public final class CatalogServer {
             CompletableFuture.completedFuture(
                 CatalogMethods.Members.among(replica.state().nodes())));
     network.serve(
-        CatalogMethods.SUBMIT, proposal -> asLeader(proposal.clusterId(), () -> submit(proposal)));
+        CatalogMethods.SUBMIT,
+        proposal -> asLeader(proposal.clusterId(), () -> submit(proposal, proofs)));
     network.serve(CatalogMethods.FEED, this::poll);
 
     network.serve(
@@ -101,24 +103,45 @@ public final class CatalogServer {
     return CompletableFuture.completedFuture(new Leading(name, replica.clusterId()));
   }
 
-  private CompletableFuture<Outcome> submit(Proposal proposal) {
+  private CompletableFuture<Outcome> submit(Proposal proposal, LeadProofs proofs) {
     if (!(proposal.request() instanceof Request.Start
         || proposal.request() instanceof Request.Submit)) {
       throw SqlState.NOT_PERMITTED.error(
           "only the catalog's members may log " + proposal.request().getClass().getSimpleName());
     }
-    return logOnce(proposal.request()).thenCompose(this::onceSafe);
+    Request request = proposal.request();
+    return (proposal.isFirst() && request instanceof Request.Submit
+            ? logOnce(attempt(request, true), () -> log.append(clock.stamp(request), proofs::prove))
+            : repeat(request))
+        .thenCompose(this::onceSafe);
+  }
+
+  /** The first attempt's refusal may be in no log, and another copy may yet be on its way. */
+  private CompletableFuture<Outcome> repeat(Request request) {
+    Supplier<CompletableFuture<Outcome>> anew =
+        () -> logOnce(attempt(request, false), () -> log.append(clock.stamp(request)));
+    CompletableFuture<Outcome> first = underWay.get(attempt(request, true));
+    return first == null
+        ? anew.get()
+        : first.thenCompose(
+            outcome ->
+                outcome.refusal() == null
+                    ? first
+                    : scheduler.spawn(() -> Futures.join(anew.get())));
+  }
+
+  private Attempt attempt(Request request, boolean isFirst) {
+    return request instanceof Request.Submit submit
+        ? new Attempt(log.term(), submit.boot(), submit.sequence(), isFirst)
+        : new Attempt(log.term(), request, 0, isFirst);
   }
 
   /**
    * A repeat joins the request that is under way. Logged anew, it would be as slow, and be given up
    * too.
    */
-  private CompletableFuture<Outcome> logOnce(Request request) {
-    Attempt attempt =
-        request instanceof Request.Submit submit
-            ? new Attempt(log.term(), submit.boot(), submit.sequence())
-            : new Attempt(log.term(), request, 0);
+  private CompletableFuture<Outcome> logOnce(
+      Attempt attempt, Supplier<CompletableFuture<Outcome>> append) {
     CompletableFuture<Outcome> own = new CompletableFuture<>();
     CompletableFuture<Outcome> earlier = underWay.putIfAbsent(attempt, own);
     if (earlier != null) {
@@ -126,7 +149,7 @@ public final class CatalogServer {
     }
     Futures.always(own, () -> underWay.remove(attempt, own));
     Futures.when(
-        CompletableFuture.completedFuture(request).thenCompose(it -> log.append(clock.stamp(it))),
+        CompletableFuture.completedFuture(append).thenCompose(Supplier::get),
         own::complete,
         own::completeExceptionally);
     return own;

@@ -3,11 +3,10 @@ package io.isochron.catalog.member;
 import io.isochron.catalog.machine.Step;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
-import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.MapChanges;
 import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.RecentChanges;
 import java.util.Arrays;
-import java.util.Iterator;
 
 /**
  * Keeps how far a replica has got, for its probes and its beacon alike. Nobody has heard of a later
@@ -76,13 +75,13 @@ final class Publisher {
     } else if (changesOnlyRows(before, step)) {
       beacon.beginChange(next.index(), next.lastDelta());
       long[] changedAt = latest.changedAt.clone();
-      Iterator<Table> older = before.tables().values().iterator();
-      for (Table table : next.tables().values()) {
-        if (table != older.next()) {
-          beacon.showChanged(table.id(), next.index());
-          changedAt[Math.floorMod(table.id(), Long.SIZE)] = next.index();
-        }
-      }
+      MapChanges.visit(
+          before.tables(),
+          next.tables(),
+          (table, _, _) -> {
+            beacon.showChanged(table, next.index());
+            changedAt[Math.floorMod(table, Long.SIZE)] = next.index();
+          });
       publish(new Published(entry, next.index(), next.index(), next.lastDelta(), changedAt));
     } else {
       publishWhole(entry, next);

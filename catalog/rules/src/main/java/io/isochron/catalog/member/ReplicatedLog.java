@@ -6,17 +6,29 @@ import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A log that a majority agrees on, and that feeds each committed entry to a {@link Replica}. */
 public interface ReplicatedLog {
   /**
-   * Logs an entry, waiting for nothing but the log's own locks. Once it has committed, completes
-   * with what this member's replica answered. Fails with {@code NODE_UNREACHABLE} if this member
-   * does not lead or stops leading, and the entry may then still commit.
+   * Logs a request, or from version 5 its result, waiting for nothing but locks. Once it has
+   * committed, completes with what this member's replica answered. Fails with {@code
+   * NODE_UNREACHABLE} if this member does not lead or stops leading, and the entry may then still
+   * commit.
    */
   CompletableFuture<Outcome> append(Entry entry);
+
+  /**
+   * The same for a request of which no other copy exists, or will once it is answered. Its refusal
+   * need not be remembered, and so may take no entry.
+   *
+   * @param proof succeeds if, when it is called, no term after the given one has had a leader
+   */
+  default CompletableFuture<Outcome> append(Entry entry, LongFunction<CompletableFuture<?>> proof) {
+    return append(entry);
+  }
 
   /** At a leader, whether a member is known to have a committed entry on disk. Does not block. */
   boolean isOnDiskOf(String member, long index);

@@ -268,14 +268,16 @@ public record CatalogState(
   /** Within one delta a shard changes only in where its rows are, which each copy checks itself. */
   private static boolean differOnlyInLocksAndShards(
       Map<Integer, Table> these, Map<Integer, Table> those) {
-    for (Table table : these.values()) {
-      Table other = those.get(table.id());
-      if (other == null
-          || !table.equals(other.withLock(table.lockedBy()).withShards(table.shards()))) {
-        return false;
-      }
-    }
-    return these.size() == those.size();
+    boolean[] differ = {false};
+    MapChanges.visit(
+        these,
+        those,
+        (_, table, other) ->
+            differ[0] |=
+                table == null
+                    || other == null
+                    || !table.equals(other.withLock(table.lockedBy()).withShards(table.shards())));
+    return !differ[0];
   }
 
   /** What the user of this name may do and see. */

@@ -19,6 +19,9 @@ public record Change(
     Manifest manifest,
     List<String> sealers,
     byte @Nullable [] rows) {
+  /** Stands for rows that this node was not sent, since it keeps no copy of their shard. */
+  public static final byte[] WITHHELD = {};
+
   /** Up to this size, a change costs its copies less in a log than in files of its own. */
   private static final int SMALL_BYTES = 64 << 10;
 
@@ -29,6 +32,11 @@ public record Change(
 
   public boolean isSmall() {
     return rows != null || manifest.bytes() <= SMALL_BYTES;
+  }
+
+  /** This change of a small commit, with its rows or with {@link #WITHHELD}. */
+  public Change carrying(byte[] packed) {
+    return new Change(delta, previous, write, manifest, sealers, packed);
   }
 
   /** This change, carrying its rows. */

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>Versions are windows on one array, each slot of which is written once. The first version to
  * append at a slot takes it; any other copies.
  */
-final class ChangeList extends AbstractList<Change> implements RandomAccess {
+public final class ChangeList extends AbstractList<Change> implements RandomAccess {
   private final Change[] slots;
   private final AtomicInteger taken;
   private final int from;
@@ -26,8 +26,31 @@ final class ChangeList extends AbstractList<Change> implements RandomAccess {
     this.to = to;
   }
 
-  static ChangeList of(List<Change> changes) {
+  public static ChangeList of(List<Change> changes) {
     return changes instanceof ChangeList list ? list : withRoom(changes);
+  }
+
+  /** How many changes at the end of one list are also the start of a later one. */
+  @SuppressWarnings("ReferenceEquality") // A change that was made anew counts as another.
+  public static int overlap(List<Change> before, List<Change> after) {
+    if (before instanceof ChangeList was
+        && after instanceof ChangeList is
+        && was.slots == is.slots
+        && was.from <= is.from
+        && was.to <= is.to) {
+      return Math.max(0, was.to - is.from);
+    }
+    int from = 0;
+    while (from < before.size() && (after.isEmpty() || before.get(from) != after.getFirst())) {
+      from++;
+    }
+    int count = before.size() - from;
+    for (int nth = 0; nth < count; nth++) {
+      if (nth == after.size() || before.get(from + nth) != after.get(nth)) {
+        return 0;
+      }
+    }
+    return count;
   }
 
   private static ChangeList withRoom(List<Change> changes) {
@@ -36,7 +59,7 @@ final class ChangeList extends AbstractList<Change> implements RandomAccess {
         changes.toArray(new Change[2 * size + 2]), new AtomicInteger(size), 0, size);
   }
 
-  ChangeList plus(Change change) {
+  public ChangeList plus(Change change) {
     if (to == slots.length || !taken.compareAndSet(to, to + 1)) {
       return withRoom(this).plus(change);
     }
@@ -45,7 +68,7 @@ final class ChangeList extends AbstractList<Change> implements RandomAccess {
   }
 
   /** All but the first {@code count}. The array is let go once most of it is out of sight. */
-  ChangeList after(int count) {
+  public ChangeList after(int count) {
     ChangeList rest = new ChangeList(slots, taken, from + count, to);
     return rest.from > rest.size() ? withRoom(rest) : rest;
   }

@@ -7,6 +7,7 @@ import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Node;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -188,7 +189,16 @@ public final class CatalogMethods {
   public record TimeQuestion(
       Instant time, Boot asker, Known known, long lastDelta, ClockDoubts doubts) {}
 
-  public record Proposal(UUID clusterId, Request request) {}
+  /**
+   * A request for the leader.
+   *
+   * @param isFirst whether it has never been sent before, nor will be if this copy is answered
+   */
+  public record Proposal(UUID clusterId, Request request, @Since(5) boolean isFirst) {
+    public Proposal(UUID clusterId, Request request) {
+      this(clusterId, request, false);
+    }
+  }
 
   /** The state that the caller has. Its stamp tells it from another with the same index. */
   public record Known(UUID clusterId, long index, Instant stampedAt) {}

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MissedCommitsTest {
   private static final long VERDICT = 100;
 
-  private final Script script = new Script();
+  private final Script script = new Script(4);
   private final int table = script.create("t");
   private final long write =
       script

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.feed.StateDigest;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
@@ -26,7 +27,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Drives a machine one entry at a time, beside a follower that replays only what took effect. */
+/** Drives a machine one entry at a time, beside a follower that gets only what the log holds. */
 final class Script {
   static final List<String> ENGINES = List.of("row", "column", "memory");
   static final Schema SCHEMA =
@@ -43,7 +44,7 @@ final class Script {
   private final Labels labels =
       label -> deltas.stream().filter(delta -> label.equals(delta.label())).findFirst();
   private Machine machine = new Machine(labels);
-  private CatalogState followed = CatalogState.UNFORMED;
+  private final Machine follower = new Machine(labels);
   private long index;
   private long sequence;
 
@@ -84,14 +85,31 @@ final class Script {
 
   Outcome log(Request request) {
     Entry entry = Entry.decode(new Entry(clock, request, true, 0, format).encode());
-    Step step = machine.apply(++index, entry);
+    index++;
+    Step step = Rules.areFrozenFor(state(), entry) ? runEverywhere(entry) : decide(entry);
     deltas.addAll(step.deltas());
     events.addAll(step.events());
-    if (step.state().index() == index) {
-      followed = Rules.apply(followed, index, entry, Labels.NONE).state();
-    }
-    assertThat(followed).isEqualTo(state());
+    assertThat(digestOf(follower.image().state())).isEqualTo(digestOf(state()));
     return step.outcome();
+  }
+
+  private Step runEverywhere(Entry entry) {
+    follower.apply(index, entry);
+    return machine.apply(index, entry);
+  }
+
+  private Step decide(Entry entry) {
+    Decision decision = Decision.of(machine.image(), labels, 0, index, index, entry);
+    machine = new Machine(decision.after(), labels);
+    Result logged = (Result) Entry.decode(decision.entry().encode()).request();
+    follower.accept(logged, logged.effectOn(follower.image().state()).step());
+    assertThat(follower.image().runs()).isEqualTo(machine.image().runs());
+    return decision.effect().step();
+  }
+
+  /** Records that hold arrays are never equal, and a set may have any order. */
+  private static long digestOf(CatalogState state) {
+    return new StateDigest(Format.CURRENT).of(state);
   }
 
   void restartFromSnapshot() {

@@ -1,5 +1,12 @@
-package io.isochron.catalog.machine;
+package io.isochron.catalog.format4;
 
+import io.isochron.catalog.machine.Bookkeeping;
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Labels;
+import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.machine.SecondZone;
+import io.isochron.catalog.machine.Step;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.core.error.IsochronException;

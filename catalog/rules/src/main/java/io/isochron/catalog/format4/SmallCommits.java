@@ -1,0 +1,55 @@
+package io.isochron.catalog.format4;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.LogZones;
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.Change;
+import io.isochron.catalog.state.Manifest;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.core.error.SqlState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Commits that carry their rows, which the log itself keeps safe, and so need no seals. */
+final class SmallCommits {
+  private SmallCommits() {}
+
+  static void commit(Draft draft, Boot sender, Command.CommitRows commit) {
+    OpenWrite write = Commits.end(draft, sender, commit.write());
+    if (write.shared()) {
+      throw SqlState.INVALID_PARAMETER.error("a write that others may join must be staged");
+    }
+    save(draft, write, commit.rows(), commit.fingerprint());
+  }
+
+  static void openAndCommit(Draft draft, Boot sender, Command.WriteRows command) {
+    Writes.openLate(draft, sender, command.open());
+    OpenWrite write = draft.write(draft.index);
+    Writes.end(draft, write);
+    save(draft, write, command.rows(), command.fingerprint());
+  }
+
+  private static void save(
+      Draft draft, OpenWrite write, List<Command.Rows> rows, @Nullable String fingerprint) {
+    if (draft.entryFormat >= 3 && !LogZones.mayCarryRows(draft.before)) {
+      throw SqlState.UNAVAILABLE.error(
+          "the catalog's members are all in one zone, so a commit cannot carry its rows, and nothing was saved; try again");
+    }
+    PendingChanges changes = new PendingChanges(draft, write);
+    for (Command.Rows part : rows) {
+      Manifest manifest = new Manifest(1, part.changes(), part.packed().length, 0);
+      PendingChanges.Maker change =
+          previous ->
+              new Change(
+                  draft.nextDelta(), previous, write.id(), manifest, List.of(), part.packed());
+      if (!write.holds(part.table())
+          || part.shard() < 0
+          || part.shard() >= write.shardCount(part.table(), draft.before.tables())
+          || !changes.add(part.table(), part.shard(), change)) {
+        throw SqlState.INVALID_PARAMETER.error(
+            "a commit may change each shard of the tables that its write holds, once");
+      }
+    }
+    changes.commit(fingerprint);
+  }
+}

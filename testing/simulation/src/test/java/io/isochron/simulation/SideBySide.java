@@ -1,0 +1,57 @@
+package io.isochron.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.catalog.feed.StateDigest;
+import io.isochron.catalog.format4.Rules;
+import io.isochron.catalog.machine.Decision;
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Labels;
+import io.isochron.catalog.machine.Result;
+import io.isochron.catalog.machine.Step;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.core.bytes.Format;
+import io.isochron.core.error.SqlState;
+import java.util.List;
+
+/**
+ * Holds each change that a leader decides against what its logged result makes of the state, and
+ * against what the frozen rules make of the request. A rule that is changed on purpose must be
+ * excused here.
+ */
+final class SideBySide {
+  private static final StateDigest FORMAT_4 = new StateDigest(4);
+
+  private SideBySide() {}
+
+  static void check(Decision decision) {
+    CatalogState before = decision.before().state();
+    Step decided = decision.effect().step();
+    if (decided.state().index() == before.index()) {
+      return;
+    }
+    Result logged = (Result) Entry.decode(decision.entry().encode()).request();
+    requireSame(
+        new StateDigest(Format.CURRENT), logged.effectOn(before).step(), decided, "its result");
+
+    Step frozen = Rules.apply(before, decided.state().index(), decision.asked(), Labels.NONE);
+    if (!isUnknownTo(frozen)) {
+      requireSame(FORMAT_4, frozen, decided, "the frozen rules");
+    }
+  }
+
+  private static boolean isUnknownTo(Step frozen) {
+    return frozen.outcome().refusal() != null
+        && frozen.outcome().refusal().state() == SqlState.NOT_SUPPORTED;
+  }
+
+  private static void requireSame(StateDigest digest, Step other, Step decided, String what) {
+    if (digest.of(effectOf(other)) != digest.of(effectOf(decided))) {
+      assertThat(effectOf(other)).as(what).isEqualTo(effectOf(decided));
+    }
+  }
+
+  private static Object effectOf(Step step) {
+    return List.of(step.state(), step.deltas(), step.events(), step.outcome().answer());
+  }
+}
