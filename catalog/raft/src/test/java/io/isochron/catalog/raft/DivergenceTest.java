@@ -14,6 +14,8 @@ import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Tag;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.Codec;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.bytes.Since;
 import io.isochron.core.error.SqlState;
@@ -102,7 +104,10 @@ class DivergenceTest {
     assertThat(new StateDigest(5).of(grown)).isNotEqualTo(PINNED);
   }
 
-  /** A mended release that replayed the entry would accept it, and so part from the others. */
+  /**
+   * A mended release that replayed such a request of version 4 would accept it, and so part from
+   * the others.
+   */
   @Test
   void anEntryThatMetABugIsInASnapshotBeforeItIsAnswered() {
     try (Members members = new Members(root, List.of("catalog-1"), 10_000).form()) {
@@ -124,7 +129,8 @@ class DivergenceTest {
           members,
           "catalog-1",
           index,
-          it -> it.withDefinitions(it.lastDelta(), it.tables(), faulty, it.views(), it));
+          it ->
+              atVersion4(it).withDefinitions(it.lastDelta(), it.tables(), faulty, it.views(), it));
       RatisLog log = members.member("catalog-1").running();
 
       // From the second on, an entry would meet the snapshot that was begun for the one before.
@@ -139,6 +145,15 @@ class DivergenceTest {
     }
   }
 
+  private static CatalogState atVersion4(CatalogState state) {
+    Codec<CatalogState> codec = Codec.of(CatalogState.class);
+    ByteSink start = new ByteSink();
+    start.writeSigned(state.index());
+    byte[] bytes = codec.encode(state);
+    bytes[start.size() + 2 * Long.BYTES] = Codec.of(int.class).encode(4)[0];
+    return codec.decode(bytes);
+  }
+
   private static CatalogState withAnotherDelta(CatalogState state) {
     return state.withDefinitions(99, state.tables(), state.tags(), state.views(), state);
   }
@@ -150,7 +165,9 @@ class DivergenceTest {
     Replica.Image image = replica.snapshot();
     CatalogState wrong = change.apply(image.machine().state());
     replica.restore(
-        new Replica.Image(new Machine.Image(wrong, image.machine().runs()), image.history()),
+        new Replica.Image(
+            new Machine.Image(wrong, image.machine().runs(), image.machine().lastResult(), false),
+            image.history()),
         replica::contents);
   }
 }

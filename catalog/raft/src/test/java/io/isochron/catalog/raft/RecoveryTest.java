@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -159,7 +160,10 @@ class RecoveryTest {
         new View(
             0,
             "v",
-            "x".repeat(2 << 20),
+            new Random(1)
+                .ints(2 << 20, '!', '~')
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString(),
             List.of(),
             0,
             Map.of(),

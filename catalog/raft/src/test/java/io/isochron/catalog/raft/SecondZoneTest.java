@@ -10,6 +10,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.machine.Result;
 import io.isochron.catalog.machine.SecondZone;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.CatalogMethods;
@@ -218,6 +219,9 @@ class SecondZoneTest {
         .filter(entry -> entry.hasStateMachineLogEntry())
         .map(entry -> Entry.decode(entry.getStateMachineLogEntry().getLogData().toByteArray()))
         .anyMatch(
-            entry -> entry.request() instanceof Request.Submit it && it.command().equals(commit));
+            entry ->
+                entry.request() instanceof Result it
+                    && it.records().deltas().stream()
+                        .anyMatch(delta -> delta.write() == ((Command.Commit) commit).write()));
   }
 }

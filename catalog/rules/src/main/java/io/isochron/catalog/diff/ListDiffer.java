@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Edits a list that keeps its length in place, and replaces the middle of any other. */
+@SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
 final class ListDiffer implements Differ {
   private final Differ elements;
   private final Codec<Object> codec;

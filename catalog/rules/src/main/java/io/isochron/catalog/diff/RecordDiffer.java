@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Names each component that changed by its place, which no later format moves. */
+@SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
 final class RecordDiffer implements Differ {
   private static final int END = 0;
   private static final int EDITED = 1;

@@ -46,6 +46,11 @@ final class ClusterVersion {
           "the cluster stays at version %d, since these nodes have not started with a release that has version %d: %s; start each with it, or remove it"
               .formatted(draft.formatVersion, version, String.join(", ", behind)));
     }
+    if (version >= 5 && draft.writes.values().stream().anyMatch(it -> it.reservation() != null)) {
+      throw SqlState.UNAVAILABLE.error(
+          "the cluster stays at version %d until a transaction from before its last upgrade has been rolled back; try again"
+              .formatted(draft.formatVersion));
+    }
     draft.recorder.addByOperator(
         AuditEvent.of(
             "upgrade",

@@ -137,9 +137,8 @@ final class AuditEvents {
     return Stream.of(asked, droppedViews, droppedWithColumn(as, draft)).flatMap(it -> it).toList();
   }
 
-  /** Entries of earlier formats made no such event, and must not renumber the later ones. */
   private static Stream<AuditEvent> droppedWithColumn(Command.As as, Draft draft) {
-    if (!(as.command() instanceof Command.ChangeColumns change) || draft.entryFormat < 3) {
+    if (!(as.command() instanceof Command.ChangeColumns change)) {
       return Stream.empty();
     }
     Table table = draft.table(change.table());

@@ -58,6 +58,9 @@ public final class Branches {
    * The state itself if the write has no definitions, or has ended.
    */
   public static CatalogState seenBy(CatalogState state, long write) {
+    if (state.formatVersion() < Rules.VERSION) {
+      return io.isochron.catalog.format4.Branches.seenBy(state, write);
+    }
     OpenWrite open = state.writes().get(write);
     if (open == null || !open.definitions().hasDefinitions()) {
       return state;
@@ -71,6 +74,9 @@ public final class Branches {
    * Those that it has dropped are still there.
    */
   public static CatalogState forStaging(CatalogState state, long write) {
+    if (state.formatVersion() < Rules.VERSION) {
+      return io.isochron.catalog.format4.Branches.forStaging(state, write);
+    }
     OpenWrite open = state.writes().get(write);
     if (open == null || open.branch() == null) {
       return state;
@@ -100,7 +106,7 @@ public final class Branches {
   }
 
   private static CatalogState over(CatalogState state, Branch branch, long lastDelta) {
-    Draft draft = new Draft(state, state.index(), state.stampedAt(), true, Labels.NONE);
+    Draft draft = new Draft(state, state.index(), state.stampedAt(), Labels.NONE);
     draft.consumers =
         TreePMap.empty(); // So that a standby hides no truncation from the next edits.
     Diffs.apply(draft, branch);
@@ -121,7 +127,6 @@ public final class Branches {
     List<AuditEvent> events = new ArrayList<>();
     PSortedMap<Integer, Table> created = Draft.persistent(branch.created());
     for (Command.As part : define.parts()) {
-      Format2Definitions.requireFree(draft.before, 0, part);
       Command.Definition command = withOwnDelta(draft, part.command());
       requireNoStream(write, command);
       Draft scratch = draft.inBranchOf(write.id(), seen);
@@ -224,9 +229,7 @@ public final class Branches {
         TreePVector.from(branch.events().subList(0, to.events())),
         branch.created());
     // What the branch had given up since the savepoint has kept nothing from other writes.
-    if (draft.entryFormat >= 4) {
-      Integrity.requireNoWorse(draft, seenBy(draft.state(), write.id()));
-    }
+    Integrity.requireNoWorse(draft, seenBy(draft.state(), write.id()));
   }
 
   private static OpenWrite own(Draft draft, Boot sender, long id, long step) {
@@ -251,7 +254,7 @@ public final class Branches {
       List<AuditEvent> events,
       Map<Integer, Table> created) {
     long bytes =
-        EDITS.inFormat(draft.entryFormat).encode(edits).length
+        EDITS.inFormat(draft.formatVersion).encode(edits).length
             + PLACEMENT_BYTES
                 * created.values().stream().mapToLong(Table::shardCount).sum()
                 / Shards.DEFAULT
@@ -263,7 +266,7 @@ public final class Branches {
   /** Asked before a statement, so that one of any size can run by itself. */
   private static void requireRoom(Draft draft, Branch branch) {
     if (branch.bytes() > MOST_EDIT_BYTES
-        && EDITS.inFormat(draft.entryFormat).encode(branch.edits()).length > MOST_EDIT_BYTES) {
+        && EDITS.inFormat(draft.formatVersion).encode(branch.edits()).length > MOST_EDIT_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "the definitions of one transaction may take at most 2 MB; commit some of them first");
     }

@@ -27,8 +27,7 @@ final class Columns {
     for (Table table : draft.tables.values()) {
       for (Table.Columns columns : table.schemas()) {
         bytes +=
-            draft.schemaBytes.computeIfAbsent(
-                columns, it -> encodedSize(it, Math.max(3, draft.entryFormat)));
+            draft.schemaBytes.computeIfAbsent(columns, it -> encodedSize(it, draft.formatVersion));
       }
     }
     if (bytes > MOST_SCHEMA_BYTES) {

@@ -47,7 +47,7 @@ final class Commits {
 
   /** Ends a write at the wish of its own gateway. */
   static OpenWrite end(Draft draft, Boot sender, long id) {
-    OpenWrite write = Writes.living(draft, id);
+    OpenWrite write = draft.write(id);
     if (!write.gateway().equals(sender)) {
       throw SqlState.NOT_PERMITTED.error(
           "only %s, which opened write %d, may commit it"

@@ -116,7 +116,7 @@ final class Consumers {
 
   private static NamedConsumer own(Draft draft, Rights rights, String name) {
     NamedConsumer consumer = draft.before.consumer(name);
-    if (!rights.owns(consumer) || draft.entryFormat < 4 && !rights.user().equals(consumer.user())) {
+    if (!rights.owns(consumer)) {
       rights.requireSuperuser("change another user's consumer");
     }
     return consumer;
@@ -149,7 +149,7 @@ final class Consumers {
    * unreadable, and is given up later. A branch notes the whole truncation, for its commit.
    */
   static long deletable(Draft draft, Table table, long floor) {
-    return draft.entryFormat < 4 || draft.isInBranch() || draft.site.upstream() != null
+    return draft.isInBranch() || draft.site.upstream() != null
         ? floor
         : draft.consumers.values().stream()
             .filter(it -> it.keepsStored(table))

@@ -58,7 +58,7 @@ final class Counters {
     Sequence sequence = set.sequence();
     Sequences.Counter old = counterOf(draft, sequence, set.write());
     put(draft, sequence, old.at(set.value(), set.isCalled()));
-    if (draft.entryFormat >= 4 && wentBack(sequence, old, draft.sequences.counterOf(sequence))) {
+    if (wentBack(sequence, old, draft.sequences.counterOf(sequence))) {
       // The event gives this a place in the stream, before which a restore needs the old counter.
       draft.recorder.add(
           null,
@@ -74,15 +74,14 @@ final class Counters {
   }
 
   /** The counters that have been dropped or set back, as they were. */
-  static Map<Integer, Sequences.Counter> lostBetween(
-      Sequences before, Sequences after, int format) {
+  static Map<Integer, Sequences.Counter> lostBetween(Sequences before, Sequences after) {
     Map<Integer, Sequences.Counter> lost = new TreeMap<>();
 
     for (Sequence sequence : before.byName().values()) {
       Sequences.Counter now = after.counters().get(sequence.counter());
       if (now == null || wentBack(sequence, before.counterOf(sequence), now)) {
         Sequences.Counter old = before.counterOf(sequence);
-        boolean isFinal = format >= 5 && now == null && after.find(sequence.id()).isEmpty();
+        boolean isFinal = now == null && after.find(sequence.id()).isEmpty();
         lost.put(
             sequence.counter(),
             new Sequences.Counter(
@@ -100,7 +99,7 @@ final class Counters {
       throw SqlState.ROLLED_BACK.error(
           "sequence \"%s\" has been changed meanwhile; try again".formatted(sequence.name()));
     }
-    if (draft.entryFormat >= 4 && isBeingReplaced(draft, sequence)) {
+    if (isBeingReplaced(draft, sequence)) {
       NameLocks.requireFree(
           draft.before,
           write,

@@ -26,7 +26,6 @@ import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.UserType;
 import io.isochron.catalog.state.View;
-import io.isochron.core.bytes.Format;
 import io.isochron.core.error.Failure;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -43,7 +42,7 @@ import org.pcollections.TreePMap;
 
 /** The next state while one entry works on it. A refusal is thrown, and the draft thrown away. */
 final class Draft {
-  /** One member's damaged file. It must not pass for a refusal, which all members have to share. */
+  /** One member's damaged file. It must not pass for a refusal. */
   static final class HistoryUnreadable extends RuntimeException {
     private static final long serialVersionUID = 1;
     private final IsochronException damage;
@@ -63,9 +62,6 @@ final class Draft {
 
   /** In whole microseconds, and later than every earlier stamp whatever the clocks do. */
   final Instant stamp;
-
-  /** See {@link Entry#format}. A rule that is new in format 3 applies only from 3 up. */
-  final int entryFormat;
 
   final Recorder recorder;
 
@@ -95,13 +91,9 @@ final class Draft {
   /** The number that the entry's command asks for, if any. */
   long answer;
 
-  /** For {@link Format2Definitions}, the write that commits with this entry's definitions, or 0. */
-  long committing;
-
   /** The sizes of schemas that the parts of one entry have measured. */
   IdentityHashMap<Table.Columns, Integer> schemaBytes = new IdentityHashMap<>(0);
 
-  private final boolean audited;
   private final Labels labels;
 
   /** The open write whose branch this draft works on, or 0. */
@@ -111,30 +103,11 @@ final class Draft {
   private @Nullable DeltaRecord delta;
   private @Nullable Failure refusal;
 
-  /** A draft under the rules of the cluster's version. */
-  Draft(CatalogState state, long index, Instant time, boolean audited, Labels labels) {
-    this(
-        state,
-        index,
-        time,
-        audited,
-        Math.max(Format.OLDEST_WRITTEN, state.formatVersion()),
-        labels);
-  }
-
-  Draft(
-      CatalogState state,
-      long index,
-      Instant time,
-      boolean audited,
-      int entryFormat,
-      Labels labels) {
+  Draft(CatalogState state, long index, Instant time, Labels labels) {
     Instant earliest = state.stampedAt().plus(1, ChronoUnit.MICROS);
     this.before = state;
     this.index = index;
     this.stamp = time.isAfter(earliest) ? time.truncatedTo(ChronoUnit.MICROS) : earliest;
-    this.audited = audited;
-    this.entryFormat = entryFormat;
     this.labels = labels;
     recorder = new Recorder(state.audit());
     clusterId = state.clusterId();
@@ -171,13 +144,10 @@ final class Draft {
             state(),
             index,
             stamp,
-            audited,
-            entryFormat,
             made == null || made.label() == null
                 ? earlier
                 : label ->
                     label.equals(made.label()) ? Optional.of(made) : earlier.labelled(label));
-    next.committing = committing;
     next.schemaBytes = schemaBytes;
     return next;
   }
@@ -188,7 +158,7 @@ final class Draft {
    * @param seen the state as the write sees it, whose last delta is the write's own
    */
   Draft inBranchOf(long write, CatalogState seen) {
-    Draft scratch = new Draft(seen, index, stamp, true, entryFormat, Labels.NONE);
+    Draft scratch = new Draft(seen, index, stamp, Labels.NONE);
     scratch.branchOf = write;
     scratch.schemaBytes = schemaBytes;
     return scratch;
@@ -204,7 +174,7 @@ final class Draft {
 
   /** Whether a table's lock is that of the write whose definitions this draft runs. */
   boolean holds(Table table) {
-    return table.lockedBy() == (isInBranch() ? branchOf : committing);
+    return table.lockedBy() == branchOf;
   }
 
   /** Copies only the plain maps of a state that was just decoded. */
@@ -292,16 +262,16 @@ final class Draft {
   void beginStretch(Entry entry, boolean recovery) {
     ClockReading clocks = entry.clocks();
     boolean untimed = entry.time().isBefore(stamp);
-    Instant mark = entryFormat >= 4 && untimed && clocks != null ? clocks.scale() : stamp;
+    Instant mark = untimed && clocks != null ? clocks.scale() : stamp;
     lineage =
         lineage.plus(
             new Lineage.Stretch(
                 entry.term(), index, mark, before.index(), before.lastDelta(), recovery));
   }
 
-  /** What this entry must keep data apart by. Before format 3, zones counted for nothing there. */
+  /** What this entry must keep data apart by. */
   FailureDomains domains() {
-    return entryFormat >= 3 ? FailureDomains.of(state()) : FailureDomains.MACHINES;
+    return FailureDomains.of(state());
   }
 
   /** The number that this entry's delta gets, if it makes one. */
@@ -316,7 +286,7 @@ final class Draft {
       List<String> changed,
       long rows,
       @Nullable String fingerprint) {
-    if (entryFormat >= 3 && !LogZones.of(before).canCommit()) {
+    if (!LogZones.of(before).canCommit()) {
       throw SqlState.UNAVAILABLE.error(
           "a commit needs disks in two zones, but the catalog's members that are up are all in one, and nothing was saved; see sys.nodes");
     }
@@ -347,9 +317,6 @@ final class Draft {
   Step finish() {
     CatalogState next = state();
     Outcome outcome = new Outcome(index, next.lastDelta(), refusal, false, answer);
-    if (!audited) {
-      return new Step(next, outcome, delta == null ? List.of() : List.of(delta), List.of());
-    }
     return new Step(
         next,
         outcome,
@@ -382,7 +349,7 @@ final class Draft {
         decidedAt,
         coldClaims,
         backlog,
-        audited ? recorder.audit(writes, tables) : before.audit(),
+        recorder.audit(writes, tables),
         lineage,
         comments,
         site,

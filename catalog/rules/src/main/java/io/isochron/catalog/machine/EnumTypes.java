@@ -133,7 +133,7 @@ final class EnumTypes {
     for (Table table : users(draft, old.definition())) {
       List<Column> columns =
           table.schema().columns().stream()
-              .map(it -> isOf(draft, it, old.definition()) ? following(it, now.type()) : it)
+              .map(it -> isOf(it, old.definition()) ? following(it, now.type()) : it)
               .toList();
       Constraints.reshape(draft, table.id(), table.schema().withColumns(columns));
     }
@@ -150,7 +150,7 @@ final class EnumTypes {
    */
   private static List<Table> naming(Draft draft, DataType type) {
     return draft.tables.values().stream()
-        .filter(table -> draft.entryFormat >= 4 && table.droppedAt() == 0)
+        .filter(table -> table.droppedAt() == 0)
         .filter(table -> expressions(table).anyMatch(it -> it.names(type)))
         .toList();
   }
@@ -173,11 +173,9 @@ final class EnumTypes {
   }
 
   /** Version 3 could give two types one id, but a living table has each under its present name. */
-  private static boolean isOf(Draft draft, Column column, EnumType type) {
+  private static boolean isOf(Column column, EnumType type) {
     EnumType its = column.type().scalar().enumeration();
-    return its != null
-        && its.id() == type.id()
-        && (draft.entryFormat < 4 || its.name().equals(type.name()));
+    return its != null && its.id() == type.id() && its.name().equals(type.name());
   }
 
   private static void put(Draft draft, UserType type) {
@@ -224,9 +222,7 @@ final class EnumTypes {
                     stored)
                 .mapToInt(EnumType::id)
                 .reduce(draft.lastIds.type(), Math::max);
-    if (draft.entryFormat >= 4) {
-      draft.lastIds = new LastIds(draft.lastIds.view(), id);
-    }
+    draft.lastIds = new LastIds(draft.lastIds.view(), id);
     return id;
   }
 
@@ -243,7 +239,7 @@ final class EnumTypes {
   private static List<Table> users(Draft draft, EnumType type) {
     return draft.tables.values().stream()
         .filter(table -> table.droppedAt() == 0)
-        .filter(table -> table.schema().columns().stream().anyMatch(it -> isOf(draft, it, type)))
+        .filter(table -> table.schema().columns().stream().anyMatch(it -> isOf(it, type)))
         .toList();
   }
 

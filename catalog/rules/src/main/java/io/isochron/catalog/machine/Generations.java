@@ -17,9 +17,7 @@ final class Generations {
   private Generations() {}
 
   static void follow(Draft draft, Boot sender, Command.Definition command) {
-    if (draft.entryFormat >= 4) {
-      requireLatest(draft, named(command));
-    }
+    requireLatest(draft, named(command));
     if (command instanceof Command.DropTable drop && drop.purge()) {
       for (Table old : before(draft, drop.table())) {
         Rules.run(
@@ -32,8 +30,6 @@ final class Generations {
         Retention.raiseFloor(
             draft, new Command.RaiseFloor(old.id(), Math.min(raise.floor(), old.droppedAt())));
       }
-    } else if (draft.entryFormat < 4) {
-      shareAsFormat3(draft, command);
     } else {
       if (command instanceof Command.DropTable drop) {
         bequeathName(draft, draft.table(drop.table()));
@@ -109,29 +105,9 @@ final class Generations {
     }
   }
 
-  /**
-   * Ends the differences that the rules of version 3 let arise. The supervisor places any new
-   * copies, since an upgrade must not fail for want of a node.
-   */
-  static void shareAll(Draft draft) {
-    LogicalTable.among(draft.tables)
-        .forEach(
-            table -> table.superseded().forEach(old -> shareSettings(draft, table.latest(), old)));
-  }
-
   private static void shareSettings(Draft draft, Table latest, Table old) {
     shareRights(draft, latest.id(), old);
     sharePolicies(draft, latest, old.withCopies(latest.copies()));
-  }
-
-  private static void shareAsFormat3(Draft draft, Command.Definition command) {
-    for (int id : named(command)) {
-      if (command instanceof Command.SetPolicies) {
-        before(draft, id).forEach(old -> sharePolicies(draft, draft.table(id), old));
-      } else if (command instanceof Command.Grant || command instanceof Command.SetOwner) {
-        before(draft, id).forEach(old -> shareRights(draft, id, old));
-      }
-    }
   }
 
   private static void shareRights(Draft draft, int from, Table to) {

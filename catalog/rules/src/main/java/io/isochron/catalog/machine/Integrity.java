@@ -68,9 +68,6 @@ public final class Integrity {
 
   /** Refuses a write's definitions if they add a flaw. One that is there already stops nothing. */
   static void requireNoWorse(Draft draft, CatalogState withDefinitions) {
-    if (draft.entryFormat < 4) {
-      return;
-    }
     Set<String> added = flaws(withDefinitions);
     if (!added.isEmpty()) {
       added.removeAll(flaws(draft.before));

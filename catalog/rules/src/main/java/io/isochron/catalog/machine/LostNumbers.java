@@ -40,9 +40,6 @@ public final class LostNumbers {
 
   /** Returns the counter's {@code dueAt} after it gives some numbers, unless those must wait. */
   static long pace(Draft draft, Sequence sequence, long count) {
-    if (draft.entryFormat < 5) {
-      return 0;
-    }
     Sequences.Counter counter = draft.sequences.counterOf(sequence);
     long now = micros(draft.stamp);
     long limit = now + BURST * MICROS_A_NUMBER;
@@ -66,7 +63,7 @@ public final class LostNumbers {
   /** For a log that is kept up to its last stamp, and goes on with a delta that tells the time. */
   static void skipUpTo(Draft draft, long nextDelta) {
     long kept = micros(draft.before.stampedAt());
-    long lead = draft.entryFormat >= 5 ? draft.before.gaps().lead() : 0;
+    long lead = draft.before.gaps().lead();
     skip(draft, nextDelta - kept, kept, nextDelta - lead);
   }
 
@@ -84,7 +81,7 @@ public final class LostNumbers {
       long steps = Math.min(whole, left / PARTS_OF_THE_REST);
       boolean isInDoubt = old.isInDoubt();
       long dueAt = old.dueAt();
-      if (draft.entryFormat >= 5 && !sequence.options().cycles() && !old.isFinal()) {
+      if (!sequence.options().cycles() && !old.isFinal()) {
         long lost =
             left < WIDE
                 ? BURST + mostAtOnce(sequence) + Math.max(0, until - from) / MICROS_A_NUMBER

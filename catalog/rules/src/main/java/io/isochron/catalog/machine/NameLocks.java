@@ -84,8 +84,7 @@ public final class NameLocks {
         needed.add(USER, it.user(), ALTER);
         Profiles.otherUser(it.change()).ifPresent(other -> needed.add(USER, other, ALTER));
         if (it.change() instanceof ProfileChange.GrantByDefault(_, var grant)
-            && grant.schema() != null
-            && state.formatVersion() >= 4) {
+            && grant.schema() != null) {
           needed.add(SCHEMA, grant.schema(), USE);
         }
       }
@@ -195,8 +194,7 @@ public final class NameLocks {
   /** A primary key's index has a name among those of the relations. */
   private void addNewKey(Table table, @Nullable Table old) {
     for (Constraint.PrimaryKey key : table.schema().constraints(Constraint.PrimaryKey.class)) {
-      if (after.formatVersion() >= 4
-          && (old == null || old.schema().constraint(key.name()).isEmpty())) {
+      if ((old == null || old.schema().constraint(key.name()).isEmpty())) {
         String schema = after.access().schemaOf(table.name());
         add(RELATION, Namespace.storedName(schema, key.name()), EXCLUSIVE);
       }
@@ -218,9 +216,7 @@ public final class NameLocks {
       if (sequence.ownedBy() != null) {
         // It must have its table's owner, so that may not change meanwhile.
         Sequence was = old.get(sequence.name());
-        boolean joins =
-            after.formatVersion() >= 4
-                && (was == null || !sequence.ownedBy().equals(was.ownedBy()));
+        boolean joins = (was == null || !sequence.ownedBy().equals(was.ownedBy()));
         add(
             RELATION,
             after.nameOf(Securable.table(sequence.ownedBy().table())),

@@ -37,7 +37,7 @@ final class Namespaces {
       throw SqlState.DUPLICATE_SCHEMA.error("schema \"%s\" already exists".formatted(name));
     } else if (!draft.access.schemas().containsKey(name)) {
       requireNew(draft.before, name);
-    } else if (draft.entryFormat >= 4) {
+    } else {
       Ownership.forget(draft, requireNonNull(draft.access.schemas().get(name)).securable());
     }
     Namespace schema = new Namespace(nextId(draft), false);
@@ -48,10 +48,7 @@ final class Namespaces {
   /** Whoever creates a dropped schema again can give anybody USAGE of its old tables. */
   static void requireOpensNoHistory(Draft draft, Rights rights, String name) {
     Namespace old = draft.access.schemas().get(name);
-    if (draft.entryFormat < 4
-        || old == null
-        || !old.dropped()
-        || rights.has(Right.OWNER, old.securable())) {
+    if (old == null || !old.dropped() || rights.has(Right.OWNER, old.securable())) {
       return;
     }
     List<Table> ofOthers =
@@ -121,10 +118,7 @@ final class Namespaces {
     }
     put(draft, name, new Namespace(schema.id(), true));
     Profiles.forgetSchema(draft, name);
-    // From version 4 on its rights stay, to guard the old deltas of its tables.
-    if (draft.entryFormat < 4) {
-      Ownership.forget(draft, schema);
-    }
+    // Its rights stay, to guard the old deltas of its tables.
   }
 
   private static void put(Draft draft, String name, Namespace schema) {

@@ -19,7 +19,6 @@ final class Nodes {
           "cluster %s has already been formed".formatted(draft.clusterId));
     }
     draft.clusterId = bootstrap.clusterId();
-    ClusterVersion.noteStart(draft);
     bootstrap.nodes().forEach(node -> admit(draft, node));
   }
 
@@ -30,9 +29,8 @@ final class Nodes {
           "another run of %s has started meanwhile; try again".formatted(node.name()));
     }
     ClusterVersion.requireSupported(draft, start);
-    ClusterVersion.noteStart(draft);
     beginRun(draft, node.withNewestFormat(start.newestFormat()), true);
-    if (draft.entryFormat >= 3 && node.role().equals(Node.GATEWAY)) {
+    if (node.role().equals(Node.GATEWAY)) {
       AdvisoryLocks.number(draft, node.name());
     }
     if (start.heapBytes() > 0) {
@@ -69,10 +67,7 @@ final class Nodes {
     for (Table table : draft.tables.values()) {
       draft.put(table.withHistory(table.history().inEpoch(recover.nextDelta())));
     }
-    // A lost entry may have committed their definitions, which must then not be taken back.
-    draft.writes.values().stream()
-        .filter(write -> !write.undo().due())
-        .forEach(write -> Writes.end(draft, write));
+    draft.writes.values().forEach(write -> Writes.end(draft, write));
     for (Node node : draft.nodes.values()) {
       beginRun(draft, node, false);
       if (node.role().equals(Node.CATALOG) && !members.contains(node.name())) {

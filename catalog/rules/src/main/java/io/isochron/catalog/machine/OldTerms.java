@@ -11,8 +11,7 @@ final class OldTerms {
 
   /** A recovery from a voter that is away would need the terms since it left. */
   static void forget(Draft draft) {
-    if (draft.entryFormat >= 4
-        && draft.nodes.values().stream().noneMatch(OldTerms::isAbsentVoter)) {
+    if (draft.nodes.values().stream().noneMatch(OldTerms::isAbsentVoter)) {
       draft.lineage = draft.lineage.keeping(KEPT);
     }
   }

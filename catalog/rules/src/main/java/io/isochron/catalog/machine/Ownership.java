@@ -44,8 +44,7 @@ final class Ownership {
       Rights rights = draft.before.rights(as.user());
       // A view reads as its owner, so only one who acts for them may write its query.
       if (draft.before.views().containsKey(create.view().name())
-          && (rights.isSuperuser()
-              || draft.entryFormat >= 4 && rights.actsFor(draft.access.on(view).owner()))) {
+          && (rights.isSuperuser() || rights.actsFor(draft.access.on(view).owner()))) {
         return;
       }
       put(

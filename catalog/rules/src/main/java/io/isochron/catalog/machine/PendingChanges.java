@@ -83,7 +83,6 @@ final class PendingChanges {
     if (count > 0) {
       draft.stages = draft.stages.plus(write.id(), count);
     }
-    Format2Definitions.keepWith(draft, write);
     List<String> names =
         Stream.concat(defined.stream(), changed.keySet().stream().map(id -> draft.table(id).name()))
             .distinct()

@@ -25,7 +25,7 @@ final class Permits {
 
   static void require(Draft draft, Command.As as) {
     requireSameUser(draft, as.user(), as.knownAt());
-    if (draft.entryFormat >= 4 && dropsOnlyTemporary(draft, as.command())) {
+    if (dropsOnlyTemporary(draft, as.command())) {
       return;
     }
     Rights rights = draft.before.rights(as.user());
@@ -57,9 +57,9 @@ final class Permits {
       case Command.ChangeType it -> EnumTypes.requirePermitted(draft, rights, it);
       case Command.RebuildTable it -> rights.require(Right.OWNER, draft.table(it.table()));
       case Command.CreateSequence it -> rights.requireCreatable(it.name());
-      case Command.AlterSequence it -> requireOwner(draft, rights, it.known());
+      case Command.AlterSequence it -> requireOwner(rights, it.known());
       case Command.DropSequences it ->
-          it.names().forEach(name -> requireOwner(draft, rights, SequenceRules.named(draft, name)));
+          it.names().forEach(name -> requireOwner(rights, SequenceRules.named(draft, name)));
       case Command.SetEngines set -> rights.require(Right.OWNER, draft.table(set.table()));
       case Command.SetPolicies set -> rights.require(Right.OWNER, draft.table(set.table()));
       case Command.RaiseFloor raise -> rights.require(Right.OWNER, draft.table(raise.table()));
@@ -122,11 +122,9 @@ final class Permits {
   }
 
   /** A column's sequence is a part of its table. */
-  private static void requireOwner(Draft draft, Rights rights, Sequence sequence) {
+  private static void requireOwner(Rights rights, Sequence sequence) {
     Sequence.Owner column = sequence.ownedBy();
-    if (draft.entryFormat < 4
-        || column == null
-        || !rights.has(Right.OWNER, Securable.table(column.table()))) {
+    if (column == null || !rights.has(Right.OWNER, Securable.table(column.table()))) {
       rights.require(Right.OWNER, sequence.securable());
     }
   }
@@ -135,10 +133,7 @@ final class Permits {
   static boolean owns(Draft draft, Rights rights, String owner, Instant since) {
     User role = draft.access.users().get(owner);
     return rights.controls(owner, since)
-        || draft.entryFormat >= 4
-            && role != null
-            && since.isAfter(role.createdAt())
-            && rights.actsFor(owner);
+        || role != null && since.isAfter(role.createdAt()) && rights.actsFor(owner);
   }
 
   /** Refuses if the name has passed to another user since a state of this stamp. */

@@ -43,7 +43,7 @@ final class Rebuilds {
                 history.retainFor(),
                 User.ADMIN,
                 null,
-                draft.entryFormat >= 4 && history.passesTags()));
+                history.passesTags()));
     int highest = command.schema().columns().stream().mapToInt(Column::id).max().orElseThrow();
     int idsUsed = Math.max(old.idsUsed(), (highest - ColumnIds.FIRST_VALUE) / 2 + 1);
     Table.Columns columns = new Table.Columns(delta, command.schema(), List.of(), idsUsed);
@@ -59,9 +59,7 @@ final class Rebuilds {
     Ownership.put(draft, Securable.table(id), draft.access.on(Securable.table(old.id())));
     Dependents.move(draft, old.id(), id, renumbered);
     IntPredicate lasts =
-        it ->
-            draft.entryFormat < 4
-                || draft.tables.containsKey(it) && LogicalTable.holdsAnyDelta(draft.table(it));
+        it -> draft.tables.containsKey(it) && LogicalTable.holdsAnyDelta(draft.table(it));
     for (View view : draft.views.values()) {
       if (view.allTables().anyMatch(read -> read == old.id())) {
         draft.views = draft.views.plus(view.name(), view.following(old, id, lasts));

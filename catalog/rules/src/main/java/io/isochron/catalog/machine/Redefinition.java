@@ -54,13 +54,10 @@ public record Redefinition(
   public static byte[] between(CatalogState before, Step step) {
     CatalogState after = step.state();
     long delta = after.lastDelta() == before.lastDelta() ? 0 : after.lastDelta();
-    boolean isFormat4 = after.formatVersion() >= 4;
     boolean isByUser = step.events().stream().anyMatch(it -> it.user() != null);
-    Edits edits = Diffs.between(before, after, delta, isFormat4 && isByUser);
+    Edits edits = Diffs.between(before, after, delta, isByUser);
     Map<Integer, Sequences.Counter> former =
-        isFormat4
-            ? Counters.lostBetween(before.sequences(), after.sequences(), before.formatVersion())
-            : Map.of();
+        Counters.lostBetween(before.sequences(), after.sequences());
     if (edits.equals(Edits.NONE) && former.isEmpty()) {
       return Bytes.EMPTY;
     }
@@ -80,10 +77,9 @@ public record Redefinition(
     }
     List<Integer> keptEngines =
         edits.tables().keySet().stream()
-            .filter(id -> isFormat4 && keepsEngines(before, after.tables().get(id)))
+            .filter(id -> keepsEngines(before, after.tables().get(id)))
             .toList();
-    // Not this process's format, since every member must store the same bytes whenever it replays.
-    ByteSink out = new ByteSink().inFormat(Math.max(3, after.formatVersion()));
+    ByteSink out = new ByteSink().inFormat(after.formatVersion());
     out.writeByte(out.format());
     CODEC.write(
         new Redefinition(edits, created, counters, after.sequences().lastId(), former, keptEngines),

@@ -53,15 +53,6 @@ final class Repairs {
     Comments.forgetGone(draft);
   }
 
-  /** A standby leaves the ids to its primary, whose upgrade it replays, until it takes over. */
-  static void afterVersion3(Draft draft) {
-    Tags.keepOnly(draft, (tag, table) -> table.history().isReadable(tag.delta()));
-    dropDangling(draft);
-    if (draft.site.upstream() == null) {
-      separateViews(draft);
-    }
-  }
-
   /** Gives each view an id of its own, with the rights that it has shared. */
   static void separateViews(Draft draft) {
     Set<Integer> ids = new HashSet<>();

@@ -217,9 +217,7 @@ final class Replays {
     }
     if (!purged.isEmpty() || !commit.isPlain()) {
       Tags.keepOnly(draft, (_, _) -> true);
-      if (draft.entryFormat >= 4) {
-        Repairs.dropDangling(draft);
-      }
+      Repairs.dropDangling(draft);
     }
     for (EventRecord event : commit.events()) {
       if (!event.action().kind().endsWith("_node")) {

@@ -13,6 +13,7 @@ import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
+import io.isochron.core.bytes.Format;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +44,11 @@ public final class RestoredState {
       List<Node> nodes,
       Function<Integer, TableHistory> histories,
       Predicate<Tag> keep) {
-    ClusterVersion.adopt(old);
-    Draft draft = new Draft(old, old.index() + 1, old.stampedAt(), true, _ -> Optional.empty());
+    if (old.formatVersion() < Rules.VERSION) {
+      return io.isochron.catalog.format4.RestoredState.of(old, clusterId, nodes, histories, keep);
+    }
+    Format.adopt(old.formatVersion(), "the backup");
+    Draft draft = new Draft(old, old.index() + 1, old.stampedAt(), _ -> Optional.empty());
 
     draft.recorder.addOnceTimed(AuditEvents.restore(old.clusterId(), old.lastDelta(), clusterId));
     draft.clusterId = clusterId;
@@ -99,8 +103,11 @@ public final class RestoredState {
    */
   public static CatalogState asOf(
       CatalogState old, StreamPosition place, Map<String, Long> lastChanges) {
+    if (old.formatVersion() < Rules.VERSION) {
+      return io.isochron.catalog.format4.RestoredState.asOf(old, place, lastChanges);
+    }
     long delta = place.delta();
-    Draft draft = new Draft(old, old.index(), old.stampedAt(), true, Labels.NONE);
+    Draft draft = new Draft(old, old.index(), old.stampedAt(), Labels.NONE);
     draft.recorder.goBackTo(place.event());
     for (Table table : old.tables().values()) {
       if (table.lastDelta() > delta) {
@@ -143,10 +150,11 @@ public final class RestoredState {
    * out.
    */
   public static CatalogState skipping(CatalogState restored, long nextDelta) {
-    Draft draft = new Draft(restored, restored.index(), restored.stampedAt(), true, Labels.NONE);
-    if (restored.formatVersion() >= 4) {
-      Repairs.separateViews(draft); // The backup may be of a standby, which has not done that.
+    if (restored.formatVersion() < Rules.VERSION) {
+      return io.isochron.catalog.format4.RestoredState.skipping(restored, nextDelta);
     }
+    Draft draft = new Draft(restored, restored.index(), restored.stampedAt(), Labels.NONE);
+    Repairs.separateViews(draft); // The backup may be of a standby, which has not done that.
     draft.skipAtNextDelta(nextDelta);
     LostNumbers.skipUpTo(draft, nextDelta);
     return draft.state();

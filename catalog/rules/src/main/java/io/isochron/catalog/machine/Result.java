@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param sender null unless the answer to a command is to be remembered
  * @param about the request itself if it starts a run or changes the members, and else null
  * @param keepsReads whether it counts as {@link Bookkeeping}
- * @param body its format, the difference of the states, and its {@link Records}
+ * @param body its format, its {@link Records} with their length, and the difference of the states
  * @param inflatedBytes the body's length before it was compressed, or 0 if it was not
  * @param rows those that its new changes carry
  */
@@ -84,8 +84,8 @@ public record Result(
     ByteSink out = new ByteSink().inFormat(Math.max(Rules.VERSION, before.formatVersion()));
     out.writeByte(out.format());
     List<byte[]> rows = new ArrayList<>();
+    out.writeSized(RECORDS.inFormat(out.format()).encode(effect.records));
     StateDiff.write(before, effect.state, out, rows);
-    RECORDS.write(effect.records, out);
     if (out.size() < COMPRESSED_FROM) {
       return new Result(place, sender, about, keepsReads, out.toArray(), 0, rows);
     }
@@ -98,12 +98,24 @@ public record Result(
 
   /** The next state, which is all that a node needs. */
   public CatalogState stateAfter(CatalogState before) {
-    return stateAfter(before, open());
+    ByteSource in = open();
+    in.skip(in.readCount());
+    return stateAfter(before, in);
   }
 
   public Effect effectOn(CatalogState before) {
     ByteSource in = open();
-    return new Effect(stateAfter(before, in), RECORDS.read(in));
+    Records records = records(in);
+    return new Effect(stateAfter(before, in), records);
+  }
+
+  public Records records() {
+    return records(open());
+  }
+
+  private static Records records(ByteSource in) {
+    var _ = in.readCount();
+    return RECORDS.read(in);
   }
 
   private CatalogState stateAfter(CatalogState before, ByteSource in) {

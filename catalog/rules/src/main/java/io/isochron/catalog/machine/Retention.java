@@ -38,7 +38,7 @@ final class Retention {
     draft.before.requireReached(raise.floor());
     TableHistory old = table.history();
     for (Table generation :
-        draft.entryFormat >= 4 && draft.site.upstream() == null
+        draft.site.upstream() == null
             ? LogicalTable.of(draft.before, table).generations()
             : List.of(table)) {
       if (raise.byPolicy() == null

@@ -35,14 +35,10 @@ public final class Rules {
     if (entry.request().changesNothing()) {
       return Step.unchanged(state, new Outcome(state.index(), state.lastDelta(), null));
     }
-    Draft draft =
-        new Draft(
-            state,
-            index,
-            Replays.timeOf(entry),
-            entry.audited(),
-            ClusterVersion.rulesFor(entry, state),
-            labels);
+    Draft draft = new Draft(state, index, Replays.timeOf(entry), labels);
+    if (state.index() == 0) {
+      draft.formatVersion = entry.format();
+    }
     boolean recovery = entry.request() instanceof Request.Recover;
     if (entry.term() != 0 || recovery) {
       draft.beginStretch(entry, recovery);
@@ -54,15 +50,6 @@ public final class Rules {
           return Sites.run(draft, submit.boot(), command);
         }
         Sites.requireAllowed(state, submit.command());
-      }
-      if (entry.request() instanceof Request.Submit submit
-          && submit.command() instanceof Command.Together together) {
-        return Format2Definitions.runTogether(draft, submit.boot(), together);
-      }
-      if (entry.request() instanceof Request.Submit submit
-          && submit.command() instanceof Command.Abort(long write)
-          && !draft.write(write).undo().inverses().isEmpty()) {
-        return Format2Definitions.takeBack(draft, submit.boot(), draft.write(write));
       }
       run(draft, entry.request());
     } catch (IsochronException refusal) {
@@ -112,11 +99,11 @@ public final class Rules {
         draft.decide(decided.known());
         run(draft, sender, decided.command());
       }
-      case Command.Together _, Command.Inverses _, Command.OfSite _ ->
-          throw SqlState.INVALID_PARAMETER.error(
-              "definitions that run together must be a whole entry");
+      case Command.Together _, Command.Inverses _, Command.Reserve _ ->
+          throw SqlState.NOT_SUPPORTED.error("this command belongs to logs of format 2");
+      case Command.OfSite _ ->
+          throw SqlState.INVALID_PARAMETER.error("a site's command must be a whole entry");
       case Command.HoldLabel hold -> Writes.holdLabel(draft, sender, hold);
-      case Command.Reserve reserve -> Format2Definitions.reserve(draft, sender, reserve);
       case Command.HoldTables hold -> Writes.holdTables(draft, sender, hold);
       case Command.IfUnchanged it -> {
         Writes.requireUnchanged(draft, it);

@@ -48,7 +48,7 @@ final class SequenceRules {
     int counter = old.counter();
     if (alter.restart() != null) {
       counter = Counters.create(draft, draft.sequences.counterOf(old).at(at, false));
-    } else if (draft.entryFormat >= 4 && !options.equals(old.options())) {
+    } else if (!options.equals(old.options())) {
       counter = Counters.create(draft, draft.sequences.counterOf(old));
     }
     remove(draft, old);

@@ -34,7 +34,7 @@ public final class Sites {
   /** The first state of a restored cluster, as one that goes on to replay a stream from a place. */
   public static CatalogState following(CatalogState restored, StreamPosition from) {
     // The restore is recorded once it has reached its delta.
-    Draft draft = new Draft(restored, restored.index(), restored.stampedAt(), true, Labels.NONE);
+    Draft draft = new Draft(restored, restored.index(), restored.stampedAt(), Labels.NONE);
     draft.recorder.goBackTo(restored.audit().lastEvent());
     return following(draft.state(), from, Bytes.EMPTY);
   }
@@ -42,7 +42,7 @@ public final class Sites {
   /** The same for a standby, which reads that stream itself. */
   public static CatalogState following(CatalogState restored, StreamPosition from, byte[] link) {
     long index = beyond(restored.index(), restored.clusterId().getLeastSignificantBits());
-    Draft draft = new Draft(restored, index, restored.stampedAt(), true, Labels.NONE);
+    Draft draft = new Draft(restored, index, restored.stampedAt(), Labels.NONE);
     follow(draft, from, link);
     return draft.state();
   }
@@ -96,10 +96,10 @@ public final class Sites {
           Command.Commit _,
           Command.CommitRows _,
           Command.TakeNumbers _,
-          Command.SetCounter _ ->
+          Command.SetCounter _,
+          Command.Reserve _,
+          Command.HoldTables _ ->
           true;
-      // These open a write too, which the rules of version 3 overlook.
-      case Command.Reserve _, Command.HoldTables _ -> state.formatVersion() >= 4;
       // These do nothing without an open write.
       case Command.Define _,
           Command.RewindBranch _,
@@ -249,9 +249,7 @@ public final class Sites {
             null,
             new Site.Promotion(upstream.position(), StreamPosition.of(draft.before)),
             draft.index);
-    if (draft.entryFormat >= 4) {
-      Repairs.separateViews(draft);
-    }
+    Repairs.separateViews(draft);
     draft.lineage = draft.lineage.runningAt(draft.stamp);
     long last = draft.before.lastDelta();
     String taken =
@@ -262,7 +260,7 @@ public final class Sites {
       draft.skipAtNextDelta(promote.nextDelta());
       draft.recorder.addByOperator(
           AuditEvents.restore(upstream.position().cluster(), last, draft.clusterId));
-      LostNumbers.skipSince(draft, draft.entryFormat >= 4 ? upstream.completeUntil() : draft.stamp);
+      LostNumbers.skipSince(draft, upstream.completeUntil());
     } else if (promote.kind() == SiteCommand.Promote.Kind.SWITCHOVER && !upstream.recovered()) {
       record(draft, DeltaRecord.PROMOTE, taken);
     } else {

@@ -31,7 +31,7 @@ final class SmallCommits {
 
   private static void save(
       Draft draft, OpenWrite write, List<Command.Rows> rows, @Nullable String fingerprint) {
-    if (draft.entryFormat >= 3 && !LogZones.mayCarryRows(draft.before)) {
+    if (!LogZones.mayCarryRows(draft.before)) {
       throw SqlState.UNAVAILABLE.error(
           "the catalog's members are all in one zone, so a commit cannot carry its rows, and nothing was saved; try again");
     }

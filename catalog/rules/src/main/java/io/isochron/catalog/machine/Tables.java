@@ -39,12 +39,7 @@ final class Tables {
           "a table cannot have %d shards".formatted(create.schema().shards()));
     }
     List<String> engines = engines(draft, create.engines());
-    int id = draft.before.nextTableId(draft.committing);
-    if (id == 0) {
-      throw SqlState.ROLLED_BACK.error(
-          "write %d has ended, or was opened for fewer new tables; try again"
-              .formatted(draft.committing));
-    }
+    int id = draft.before.nextTableId(0);
     long delta = draft.nextDelta();
     Table unplaced =
         new Table(

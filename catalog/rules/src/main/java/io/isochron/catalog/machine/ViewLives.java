@@ -24,7 +24,7 @@ final class ViewLives {
     long earliest = joinedDelta(draft.before.tags(), draft.before.lastDelta());
     for (View view : edits.views().values()) {
       View old = draft.before.views().get(view.name());
-      if (draft.entryFormat >= 4 && (old == null || old.id() != view.id())) {
+      if ((old == null || old.id() != view.id())) {
         boolean followsOwnDelta = edits.makeDelta() && view.since() >= edits.delta();
         long since = view.since() + (followsOwnDelta ? draft.nextDelta() - edits.delta() : 0);
         draft.views = draft.views.plus(view.name(), view.withSince(Math.max(since, earliest)));
@@ -43,7 +43,7 @@ final class ViewLives {
   /** The former views, with those that a draft has lost, in whatever way. */
   @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
   static List<FormerView> formerAfter(Draft draft, long lastDelta) {
-    if (draft.entryFormat < 4 || draft.views == draft.before.views()) {
+    if (draft.views == draft.before.views()) {
       return draft.before.formerViews();
     }
     List<FormerView> all = new ArrayList<>(draft.before.formerViews());

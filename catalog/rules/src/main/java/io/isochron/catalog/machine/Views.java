@@ -42,7 +42,7 @@ final class Views {
       throw SqlState.INVALID_TABLE_DEFINITION.error(
           "view \"%s\" would read itself".formatted(view.name()));
     }
-    if (old != null && !beginsWith(draft, view, old.columns())) {
+    if (old != null && !beginsWith(view, old.columns())) {
       throw SqlState.INVALID_TABLE_DEFINITION.error(
           "a view's columns must keep their names, types and order, and can only be added to; drop \"%s\" first"
               .formatted(view.name()));
@@ -59,8 +59,7 @@ final class Views {
             || draft.views.values().stream()
                 .anyMatch(
                     read ->
-                        !beginsWith(
-                            draft, read, create.planned().getOrDefault(read.name(), List.of())))
+                        !beginsWith(read, create.planned().getOrDefault(read.name(), List.of())))
             || !draft.types.keySet().containsAll(view.types())
             || view.tags().entrySet().stream()
                 .anyMatch(tag -> draft.before.tag(tag.getKey()).delta() != tag.getValue())
@@ -101,7 +100,7 @@ final class Views {
   }
 
   private static long firstDeltaOfNew(Draft draft, long latest) {
-    return draft.entryFormat < 4 ? 0 : ViewLives.joinedDelta(draft.tags, latest);
+    return ViewLives.joinedDelta(draft.tags, latest);
   }
 
   static int nextId(Draft draft) {
@@ -113,23 +112,20 @@ final class Views {
             + Stream.concat(draft.views.values().stream(), uncommitted)
                 .mapToInt(View::id)
                 .reduce(draft.lastIds.view(), Math::max);
-    if (draft.entryFormat >= 4) {
-      draft.lastIds = new LastIds(id, draft.lastIds.type());
-    }
+    draft.lastIds = new LastIds(id, draft.lastIds.type());
     return id;
   }
 
-  private static boolean beginsWith(Draft draft, View view, List<Column> columns) {
+  private static boolean beginsWith(View view, List<Column> columns) {
     return view.columns().size() >= columns.size()
         && IntStream.range(0, columns.size())
-            .allMatch(i -> isSame(draft, view.columns().get(i), columns.get(i)));
+            .allMatch(i -> isSame(view.columns().get(i), columns.get(i)));
   }
 
   /** A view's record keeps the name and labels that an enum had when the view was made. */
-  private static boolean isSame(Draft draft, Column one, Column other) {
+  private static boolean isSame(Column one, Column other) {
     return one.equals(other)
-        || draft.entryFormat >= 4
-            && one.name().equals(other.name())
+        || one.name().equals(other.name())
             && one.type().isArray() == other.type().isArray()
             && one.type().scalar().isSameEnum(other.type().scalar());
   }

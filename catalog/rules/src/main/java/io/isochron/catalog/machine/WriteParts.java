@@ -121,9 +121,7 @@ final class WriteParts {
   }
 
   static void extend(Draft draft, Boot sender, Command.Extend extend) {
-    if (draft.entryFormat >= 4) {
-      draft.write(extend.write()).requireOwner(sender);
-    }
+    draft.write(extend.write()).requireOwner(sender);
     Writes.extend(draft, extend);
   }
 
@@ -148,7 +146,7 @@ final class WriteParts {
           "write %d belongs to another connection of %s; resume it on another gateway"
               .formatted(write.id(), sender.node()));
     }
-    if (write.branch() != null || write.reservation() != null) {
+    if (write.branch() != null) {
       throw SqlState.NOT_SUPPORTED.error(
           "write %d has definitions, which only its own connection can commit"
               .formatted(write.id()));

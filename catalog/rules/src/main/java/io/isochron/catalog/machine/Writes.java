@@ -3,7 +3,6 @@ package io.isochron.catalog.machine;
 import static io.isochron.core.error.IsochronException.Field.CONSTRAINT;
 import static io.isochron.core.error.IsochronException.Field.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
@@ -17,7 +16,6 @@ import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Patch;
-import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
@@ -82,16 +80,10 @@ final class Writes {
     begin(draft, sender, new Command.Open(hold.user(), claim));
   }
 
-  /**
-   * Its gateway has checked the right to read them. A reserved one is left out: others cannot
-   * change it anyway, and the hold would bar the take-back.
-   */
+  /** Its gateway has checked the right to read them. */
   static void holdTables(Draft draft, Boot sender, Command.HoldTables hold) {
     begin(draft, sender, new Command.Open(hold.user(), NOTHING, true));
-    List<Integer> held =
-        hold.tables().stream()
-            .filter(id -> !Format2Definitions.hasRowsOf(draft, draft.livingTable(id)))
-            .toList();
+    List<Integer> held = hold.tables();
     for (int id : held) {
       Table table = draft.livingTable(id);
       requireUnlocked(draft, table);
@@ -147,9 +139,7 @@ final class Writes {
       Table table = draft.table(id);
       // The gateway checked which changes are allowed on a state that may have been out of date.
       draft.before.rights(late.open().user()).require(Right.WRITE, table);
-      if (draft.entryFormat >= 4) {
-        requireStillMeant(draft.before, table, late);
-      }
+      requireStillMeant(draft.before, table, late);
       if (hasChanged(table, late.since(), ~late.unread())) {
         throw SqlState.TABLE_BUSY
             .error(
@@ -233,7 +223,6 @@ final class Writes {
       Table table = draft.livingTable(id);
       if (held.add(id)) {
         requireUnlocked(draft, table);
-        Format2Definitions.requireWritable(draft, table, write);
         draft.put(table.withLock(write.id()));
       }
       if (readDelta != null) {
@@ -248,8 +237,7 @@ final class Writes {
    */
   private static boolean needsNoRight(Draft draft, Rights rights, Table table, OpenWrite write) {
     return refersToAny(table, write.tables())
-        || draft.entryFormat >= 4
-            && (Namespace.isTemporary(table.name()) || EnumTypes.ownsAnyIn(draft, rights, table));
+        || (Namespace.isTemporary(table.name()) || EnumTypes.ownsAnyIn(draft, rights, table));
   }
 
   /** A write needs no right to take a table whose foreign key its changes to another may affect. */
@@ -277,10 +265,8 @@ final class Writes {
     }
     Optional<DeltaRecord> committed = draft.labelled(label);
     Rights rights = draft.before.rights(user);
-    if (draft.entryFormat >= 4) {
-      IngestLabels.tableOf(draft.before, label).ifPresent(it -> rights.requireAnyChange(it.id()));
-    }
-    Predicate<DeltaRecord> isShown = draft.entryFormat >= 4 ? rights::seesLabel : rights::sees;
+    IngestLabels.tableOf(draft.before, label).ifPresent(it -> rights.requireAnyChange(it.id()));
+    Predicate<DeltaRecord> isShown = rights::seesLabel;
     if (committed.isPresent() && !isShown.test(committed.get())) {
       throw foreign(label);
     }
@@ -404,28 +390,11 @@ final class Writes {
     draft.writes = draft.writes.minus(write.id());
   }
 
-  /** An open write whose transaction can still commit. */
-  static OpenWrite living(Draft draft, long id) {
-    OpenWrite write = draft.write(id);
-    if (write.undo().due()) {
-      throw SqlState.ROLLED_BACK.error(
-          "write %d is being rolled back, since its gateway was out of reach; run the transaction again"
-              .formatted(id));
-    }
-    return write;
-  }
-
-  /**
-   * Rolls back the writes that a run opened or streams to. Taking back definitions makes deltas, so
-   * their reservation lasts until a supervisor aborts it.
-   */
+  /** Rolls back the writes that a run opened or streams to. */
   static void endThoseOf(Draft draft, Boot boot) {
     AdvisoryLocks.releaseThoseOf(draft, boot);
     for (OpenWrite write : draft.writes.values()) {
-      if (write.gateway().equals(boot) && !write.undo().inverses().isEmpty()) {
-        Reservation reservation = requireNonNull(write.reservation());
-        draft.put(write.withReservation(reservation.withUndo(write.undo().asDue())));
-      } else if (write.gateway().equals(boot)) {
+      if (write.gateway().equals(boot)) {
         end(draft, write);
       } else if (write.streams().containsValue(boot)) {
         WriteParts.loseStreamsOf(draft, write, boot);

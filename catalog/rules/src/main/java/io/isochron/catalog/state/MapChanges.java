@@ -1,5 +1,7 @@
 package io.isochron.catalog.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -94,7 +96,7 @@ public final class MapChanges {
 
     @SuppressWarnings("unchecked") // A node of the tree is its entry.
     void descend() {
-      parents.push((Map.Entry<K, V>) subtree);
+      parents.push((Map.Entry<K, V>) requireNonNull(subtree));
       subtree = read(LEFT, parents.element());
     }
 
