@@ -125,7 +125,7 @@ public final class Divergence {
       if (state.index() > 0
           && (state.index() < latest.index() || state.index() == indexAtLastLook)) {
         Long known = digests.release() == format ? digests.byIndex().get(state.index()) : null;
-        next.put(state.index(), known != null ? known : new StateDigest(format).of(state));
+        next.put(state.index(), known != null ? known : StateDigest.ofNodesAt(format).of(state));
       }
     }
     indexAtLastLook = latest.index();

@@ -1,4 +1,5 @@
 package io.isochron.catalog.client;
+import io.isochron.catalog.feed.CarriedRows;
 
 import static io.isochron.core.error.Invariants.invariant;
 
@@ -37,8 +38,8 @@ final class CatalogMirror {
   /** For the nodes that poll this one, seldom more than a moment behind, and for a recovery. */
   private static final int RELAY_BYTES = 1 << 20;
 
-  /** A state that was replayed from a preview, and that follows the latest. */
-  private record Prepared(Event event, CatalogState state) {}
+  /** An event, as it is kept for other nodes, and the state that it makes. */
+  private record Applied(Feed.Kept kept, CatalogState state) {}
 
   private final Scheduler scheduler;
   private final Signal changed = new Signal();
@@ -52,7 +53,10 @@ final class CatalogMirror {
 
   private volatile Runnable whenAwaited = () -> {};
   private volatile @Nullable Boot boot;
-  private volatile @Nullable Prepared prepared;
+
+  /** What was applied on the side from a preview, and follows the latest state. */
+  private volatile @Nullable Applied prepared;
+
   private volatile boolean stopped;
   private volatile long lastMarkedDown;
 
@@ -157,8 +161,9 @@ final class CatalogMirror {
       List<Feed.Kept> replayed = new ArrayList<>();
       for (Event event : events) {
         if (event.index() > next.index()) {
-          next = replay(next, event);
-          replayed.add(new Feed.Kept(event, next.stampedAt()));
+          Applied applied = replay(next, event);
+          next = applied.state;
+          replayed.add(applied.kept);
         }
       }
       isNews |= add(replayed, next);
@@ -168,12 +173,16 @@ final class CatalogMirror {
     }
   }
 
-  private CatalogState replay(CatalogState state, Event event) {
+  private Applied replay(CatalogState state, Event event) {
     Entry entry = Entry.decode(event.entry());
-    CatalogState next =
-        entry.request() instanceof Result result
-            ? result.stateAfter(state)
-            : Rules.apply(state, event.index(), entry, Labels.NONE).state();
+    CatalogState next;
+    CarriedRows rows = CarriedRows.NONE;
+    if (entry.request() instanceof Result result) {
+      next = CarriedRows.backfilled(result.stateAfter(state), event.backfills());
+      rows = CarriedRows.of(result, state, next);
+    } else {
+      next = Rules.apply(state, event.index(), entry, Labels.NONE).state();
+    }
     Format.adopt(next.formatVersion(), "the cluster");
     invariant(
         next.index() == event.index(),
@@ -183,7 +192,7 @@ final class CatalogMirror {
     if (isUpIn(state) && !isUpIn(next)) {
       lastMarkedDown = event.index();
     }
-    return next;
+    return new Applied(new Feed.Kept(event, next.stampedAt(), rows), next);
   }
 
   private boolean isUpIn(CatalogState state) {
@@ -214,7 +223,10 @@ final class CatalogMirror {
                 if (preview
                     .after()
                     .equals(new Known(now.clusterId(), now.index(), now.stampedAt()))) {
-                  prepared = new Prepared(preview.event(), replay(now, preview.event()));
+                  Applied next = replay(now, preview.event());
+Boot run = boot;
+// A preview brings no backfills.
+prepared = run == null || next.kept.rows().givesShardTo(run.node()) ? null : next;
                 }
               }
               return Done.DONE;
@@ -231,17 +243,17 @@ final class CatalogMirror {
 
   /** The same, given that the catalog has published this delta. */
   CatalogState stateKnowingDelta(long delta) {
-    Prepared next = prepared;
+    Applied next = prepared;
     return next == null || next.state.lastDelta() > delta
         ? state()
         : stateKnowing(next.state.index());
   }
 
   private boolean takePrepared(long published) {
-    Prepared next = prepared;
+    Applied next = prepared;
     return next != null
         && next.state.index() <= published
-        && add(List.of(new Feed.Kept(next.event, next.state.stampedAt())), next.state);
+        && add(List.of(next.kept), next.state);
   }
 
   /** Answers another node's poll. One that is too far behind has to ask the leader. */

@@ -1,4 +1,6 @@
 package io.isochron.catalog.client;
+import io.isochron.catalog.machine.Rules;
+import io.isochron.catalog.wire.CatalogMethods.Known;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
@@ -86,6 +88,15 @@ final class Poller {
     }
   }
 
+  private Known known() {
+    CatalogState now = follower.state();
+    return new Known(
+        clusterId,
+        now.index(),
+        now.stampedAt(),
+        now.formatVersion() < Rules.VERSION ? null : relays.holder());
+  }
+
   private void whenPassed(Deadline time, Runnable poll) {
     if (time.hasPassed()) {
       poll.run();
@@ -100,7 +111,7 @@ final class Poller {
     nextOutOfTurn = scheduler.deadline(relays.pace());
     Futures.always(
         leader
-            .call(CatalogMethods.FEED, follower.known(clusterId), POLL_TIMEOUT)
+            .call(CatalogMethods.FEED, known(), POLL_TIMEOUT)
             .thenAccept(news -> follower.advance(news.events())),
         () -> {
           if (!hurries.compareAndSet(1, 0)) {
@@ -125,7 +136,7 @@ final class Poller {
   private void pollParent(String parent) {
     long began = scheduler.nanoTime();
     Futures.when(
-        network.call(parent, CatalogMethods.RELAY, follower.known(clusterId), POLL_TIMEOUT),
+        network.call(parent, CatalogMethods.RELAY, known(), POLL_TIMEOUT),
         news -> take(news, news.events().isEmpty() ? heardAt : began),
         _ -> {
           distrust = scheduler.deadline(DISTRUST);
@@ -142,7 +153,7 @@ final class Poller {
     Duration timeout =
         POLL_TIMEOUT.multipliedBy(1L << Math.clamp(failures - 2L, 0, MOST_DOUBLINGS));
     Futures.when(
-        leader.call(CatalogMethods.FEED, follower.known(clusterId), timeout),
+        leader.call(CatalogMethods.FEED, known(), timeout),
         news -> take(news, began),
         failure -> recover(failure, failures));
   }

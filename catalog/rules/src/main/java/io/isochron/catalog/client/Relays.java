@@ -1,4 +1,5 @@
 package io.isochron.catalog.client;
+import io.isochron.catalog.wire.CatalogMethods.Holder;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
@@ -16,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param parent the address to poll, or null for the leader
  * @param gap the pause after news, in which more may gather for one answer
  * @param pace the least time between polls that do not keep to the gap
+ * @param holder null unless it is an engine node. Those at the top of the tree take all rows even
+ *     with no children, since a recovery may need their last entries.
  */
-record Relays(Map<String, Node> nodes, @Nullable String parent, Duration gap, Duration pace) {
+record Relays(Map<String, Node> nodes, @Nullable String parent, Duration gap, Duration pace, @Nullable Holder holder) {
   private static final int CHILDREN = 6;
   private static final Duration LEAST_GAP = Duration.ofMillis(5);
   private static final Duration GAP_A_NODE = Duration.ofMillis(1).dividedBy(10);
@@ -30,7 +33,7 @@ record Relays(Map<String, Node> nodes, @Nullable String parent, Duration gap, Du
                 nodes.values().stream().filter(Node::servesPointReads).count()));
     Node own = nodes.get(self);
     if (own == null || own.role().equals(Node.GATEWAY)) {
-      return new Relays(nodes, null, Duration.ZERO, pace);
+      return new Relays(nodes, null, Duration.ZERO, pace, null);
     }
     List<Node> engines =
         nodes.values().stream()
@@ -44,7 +47,8 @@ record Relays(Map<String, Node> nodes, @Nullable String parent, Duration gap, Du
         nodes,
         place < CHILDREN ? null : engines.get(place / CHILDREN - 1).address(),
         Collections.max(List.of(LEAST_GAP, GAP_A_NODE.multipliedBy(nodes.size()))),
-        pace);
+        pace,
+ own.isEngine() ? new Holder(self, place < CHILDREN || (place + 1) * CHILDREN < engines.size()) : null);
   }
 
   /** The commit of a large write follows other entries closely, and must not fall in the gap. */

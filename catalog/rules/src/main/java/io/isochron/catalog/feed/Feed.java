@@ -1,4 +1,5 @@
 package io.isochron.catalog.feed;
+import io.isochron.catalog.wire.CatalogMethods.Backfill;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.CatalogMethods;
@@ -25,8 +26,8 @@ public final class Feed {
   /** One answer ends once it holds this much. */
   private static final int ANSWER_BYTES = 1 << 20;
 
-  /** An event, and the stamp of the state that it made. */
-  public record Kept(Event event, Instant stampedAt) {}
+  /** An event, the stamp of the state that it made, and who needs its rows. */
+  public record Kept(Event event, Instant stampedAt, CarriedRows rows) {}
 
   private record Poll(CompletableFuture<Done> over) {}
 
@@ -63,11 +64,11 @@ public final class Feed {
     state = next;
     for (Kept kept : latest) {
       events.put(kept.event.index(), kept);
-      keptBytes += weight(kept.event);
+      keptBytes += weight(kept.event) + kept.rows.weight();
     }
     while (keptBytes > mostBytes) {
       Kept oldest = events.pollFirstEntry().getValue();
-      keptBytes -= weight(oldest.event);
+      keptBytes -= weight(oldest.event) + oldest.rows.weight();
       completeAfter = oldest.event.index();
       completeAfterStamp = oldest.stampedAt;
     }
@@ -126,8 +127,15 @@ public final class Feed {
       if (bytes >= ANSWER_BYTES) {
         break;
       }
-      next.add(kept.event);
-      bytes += weight(kept.event);
+      Event event = kept.rows.tailor(kept.event, known.holder());
+      if (event == null) {
+        return next.isEmpty() ? null : next;
+      }
+      next.add(event);
+      bytes += weight(event);
+      for (Backfill backfill : event.backfills()) {
+        bytes += CarriedRows.bytes(backfill);
+      }
     }
     return next;
   }

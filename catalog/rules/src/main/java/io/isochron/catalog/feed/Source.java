@@ -37,7 +37,7 @@ public final class Source {
             _ -> {
               List<Event> events = feed.after(known);
               return events == null
-                  ? wholeState()
+                  ? wholeState(known.index())
                   : CompletableFuture.completedFuture(new News(events, null));
             });
   }
@@ -46,8 +46,8 @@ public final class Source {
     return offers.piece(wanted);
   }
 
-  private synchronized CompletableFuture<News> wholeState() {
-    if (whole == null || whole.fresh.hasPassed() || !feed.continues(whole.index)) {
+  private synchronized CompletableFuture<News> wholeState(long after) {
+    if (whole == null || whole.index <= after || whole.fresh.hasPassed() || !feed.continues(whole.index)) {
       CatalogState state = feed.state();
       Supplier<News> encoding =
           () ->

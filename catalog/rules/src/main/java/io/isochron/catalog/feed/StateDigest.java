@@ -1,4 +1,5 @@
 package io.isochron.catalog.feed;
+import io.isochron.catalog.state.Change;
 
 import io.isochron.core.bytes.Since;
 import java.lang.reflect.Method;
@@ -13,8 +14,19 @@ import org.jspecify.annotations.Nullable;
  * A digest that is the same in every process, which neither hash codes nor the order of a set's
  * elements are. It leaves out the components that a format lacks, so it is also the same in every
  * release that writes that format, and must never change.
+ *
+ * @param withRows false to leave out the rows of small commits, which not every node has
  */
-public record StateDigest(int format) {
+public record StateDigest(int format, boolean withRows) {
+  public StateDigest(int format) {
+    this(format, true);
+  }
+
+  /** The one by which the nodes of a cluster at some version compare their states. */
+  public static StateDigest ofNodesAt(int version) {
+    return new StateDigest(version, version < 5);
+  }
+
   private record Part(Method accessor, int since) {
     static Part of(RecordComponent component) {
       component.getAccessor().setAccessible(true);
@@ -43,6 +55,7 @@ public record StateDigest(int format) {
   public long of(@Nullable Object value) {
     return switch (value) {
       case null -> 0;
+      case Change change when !withRows && change.rows() != null -> ofParts(change.carrying(Change.WITHHELD));
       case Record record -> ofParts(record);
       case Map<?, ?> map -> ofUnordered(map.entrySet());
       case Map.Entry<?, ?> entry -> mix(of(entry.getKey()), of(entry.getValue()));

@@ -96,6 +96,10 @@ public record Result(
         place, sender, about, keepsReads, Arrays.copyOf(packed, length), out.size(), rows);
   }
 
+  public Result withRows(List<byte[]> some) {
+    return new Result(place, sender, about, keepsReads, body, inflatedBytes, some);
+  }
+
   /** The next state, which is all that a node needs. */
   public CatalogState stateAfter(CatalogState before) {
     ByteSource in = open();

@@ -1,4 +1,5 @@
 package io.isochron.catalog.member;
+import io.isochron.catalog.feed.CarriedRows;
 
 import io.isochron.catalog.feed.Feed;
 import io.isochron.catalog.feed.Landmark;
@@ -136,12 +137,9 @@ public final class Replica {
       return Outcome.ofVoidEntry(state());
     }
     Decision own = foreseen.get(result.place().serial());
-    return accept(
-        event,
-        result,
-        own != null && own.result().place().equals(result.place())
-            ? own.effect()
-            : result.effectOn(state()));
+    return own != null && own.result().place().equals(result.place())
+        ? accept(event, own.result(), own.effect())
+        : accept(event, result, result.effectOn(state()));
   }
 
   private Outcome decideAlone(long index, Entry entry) {
@@ -157,7 +155,7 @@ public final class Replica {
     Format.adopt(Math.max(Rules.VERSION, effect.state().formatVersion()), "the cluster");
     Step step = effect.step();
     machine.accept(result, step);
-    return publish(event, step, effect.records().definitions());
+    return publish(event, step, effect.records().definitions(), CarriedRows.of(result, state(), step.state()));
   }
 
   /** Until version 5, every member and node runs the rules for itself. */
@@ -170,10 +168,10 @@ public final class Replica {
         step,
         step.events().isEmpty() || entry.format() < 3
             ? Bytes.EMPTY
-            : Redefinitions.between(state(), step));
+            : Redefinitions.between(state(), step), CarriedRows.NONE);
   }
 
-  private Outcome publish(Event event, Step step, byte[] definitions) {
+  private Outcome publish(Event event, Step step, byte[] definitions, CarriedRows rows) {
     long index = event.index();
     CatalogState next = step.state();
     if (!step.deltas().isEmpty()) {
@@ -189,7 +187,7 @@ public final class Replica {
     if (next.index() == index) {
       landmark.note(state(), next);
       unannounced++;
-      feed.add(List.of(new Feed.Kept(event, next.stampedAt())), next);
+      feed.add(List.of(new Feed.Kept(event, next.stampedAt(), rows)), next);
     }
     return step.outcome();
   }

@@ -30,6 +30,11 @@ public record Change(
     this(delta, previous, write, manifest, sealers, null);
   }
 
+  /** Whether its commit carried rows that this node was not sent. */
+  public boolean isWithheld() {
+    return rows != null && rows.length == 0;
+  }
+
   public boolean isSmall() {
     return rows != null || manifest.bytes() <= SMALL_BYTES;
   }

@@ -1,4 +1,5 @@
 package io.isochron.catalog.wire;
+import io.isochron.catalog.state.Change;
 
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
@@ -200,11 +201,32 @@ public final class CatalogMethods {
     }
   }
 
-  /** The state that the caller has. Its stamp tells it from another with the same index. */
-  public record Known(UUID clusterId, long index, Instant stampedAt) {}
+  /**
+   * The state that the caller has. Its stamp tells it from another with the same index.
+   *
+   * @param holder null unless an engine node polls the feed
+   */
+  public record Known(
+      UUID clusterId, long index, Instant stampedAt, @Since(5) @Nullable Holder holder) {
+    public Known(UUID clusterId, long index, Instant stampedAt) {
+      this(clusterId, index, stampedAt, null);
+    }
+  }
 
-  /** An encoded entry that changed the state, and that can be replayed without the history. */
-  public record Event(long index, byte[] entry) {}
+  /** An engine node, and whether it wants the rows of other nodes' shards too. */
+  @Since(5)
+  public record Holder(String node, boolean wantsAll) {}
+
+  /** An encoded entry that changed the state, and that can be applied without the history. */
+  public record Event(long index, byte[] entry, @Since(5) List<Backfill> backfills) {
+    public Event(long index, byte[] entry) {
+      this(index, entry, List.of());
+    }
+  }
+
+  /** The pending changes, with their rows, of a shard that an event gives to its receiver. */
+  @Since(5)
+  public record Backfill(int table, int shard, List<Change> pending) {}
 
   /** A committed event that no client may hear of yet, and the state that it follows. */
   public record Preview(Known after, Event event) {}

@@ -1,4 +1,5 @@
 package io.isochron.host.copy;
+import io.isochron.core.error.SqlState;
 
 import static java.util.Objects.requireNonNull;
 
@@ -60,6 +61,9 @@ final class SmallChanges {
         break;
       }
       try {
+        if (change.isWithheld()) {
+          throw SqlState.UNAVAILABLE.error("the shard has left this node");
+        }
         ShardStage stage = change.rows() != null ? null : context.fetcher().complete(id, change);
         unpackedBytes += stage == null ? 0 : StageMerge.unpackedBytes(stage, change.manifest());
         if (unpackedBytes > MOST_UNPACKED_BYTES) {

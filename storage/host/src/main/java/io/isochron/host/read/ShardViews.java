@@ -195,6 +195,9 @@ final class ShardViews {
   }
 
   private @Nullable List<PackedBatch> chunksInMemory(CopyId shard, Change change) {
+    if (change.isWithheld()) {
+      return null; // The shard has left this node.
+    }
     byte[] carried = change.rows();
     return carried == null
         ? stages.inMemory(shard, change)
