@@ -60,7 +60,7 @@ final class NextRelease {
               """
               $0
               Tag old = draft.tags.get(create.name());
-              if (draft.entryFormat >= NEXT && old != null && !old.moved()) {
+              if (draft.formatVersion >= NEXT && old != null && !old.moved()) {
                 draft.tags = draft.tags.plus(
                     old.name(), new Tag(old.name(), create.delta(), old.tables(), old.user(), draft.stamp, true));
                 return;

@@ -1,4 +1,5 @@
 package io.isochron.catalog.diff;
+import io.isochron.core.bytes.Since;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,7 +26,7 @@ final class RecordDiffer implements Differ {
 
   private static final Map<Class<?>, RecordDiffer> ALL = new ConcurrentHashMap<>();
 
-  private record Part(MethodHandle getter, Differ differ, Codec<Object> codec, boolean primitive) {
+  private record Part(MethodHandle getter, Differ differ, Codec<Object> codec, boolean primitive, int since) {
     @Nullable Object of(Object record) {
       try {
         return (Object) getter.invokeExact(record);
@@ -66,6 +67,11 @@ final class RecordDiffer implements Differ {
         part.differ.writeOrUndo(was, is, out, mark);
       } else if (is != null) {
         part.codec.write(is, out.bytes());
+      }
+      if (part.since > out.bytes().format() && out.bytes().size() > mark) {
+        throw SqlState.NOT_SUPPORTED.error(
+            "this change of a %s needs cluster version %d; run `cluster upgrade` once every node has the new release"
+                .formatted(type.getSimpleName(), part.since));
       }
     }
     boolean differs = out.bytes().size() > start;
@@ -116,12 +122,13 @@ final class RecordDiffer implements Differ {
       List<Class<?>> types = new ArrayList<>();
       for (RecordComponent component : type.getRecordComponents()) {
         types.add(component.getType());
+        Since since = component.getAnnotation(Since.class);
         parts.add(
             new Part(
                 lookup.unreflect(component.getAccessor()).asType(MethodType.genericMethodType(1)),
                 Differ.of(component.getGenericType()),
                 Codec.ofDeclared(component.getGenericType()),
-                component.getType().isPrimitive()));
+                component.getType().isPrimitive(), since == null ? 1 : since.value()));
       }
       return new Shape(
           parts.toArray(Part[]::new),

@@ -81,7 +81,7 @@ public record Result(
       boolean keepsReads,
       CatalogState before,
       Effect effect) {
-    ByteSink out = new ByteSink().inFormat(Math.max(Rules.VERSION, before.formatVersion()));
+    ByteSink out = new ByteSink().inFormat(Math.max(Rules.VERSION, effect.state.formatVersion()));
     out.writeByte(out.format());
     List<byte[]> rows = new ArrayList<>();
     out.writeSized(RECORDS.inFormat(out.format()).encode(effect.records));

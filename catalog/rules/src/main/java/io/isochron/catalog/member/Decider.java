@@ -266,9 +266,12 @@ public final class Decider {
     serial = Math.max(serial, Math.abs(from.image.lastResult())) + 1;
     try {
       return Decision.of(from.image, from::labelled, from.term, index, serial, entry);
-    } catch (IsochronException ownTrouble) {
-      log.fail(ownTrouble);
-      throw SqlState.NODE_UNREACHABLE.error("this member cannot decide: " + ownTrouble, ownTrouble);
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.NOT_SUPPORTED) {
+        throw e; // The cluster's version cannot hold the result.
+      }
+      log.fail(e);
+      throw SqlState.NODE_UNREACHABLE.error("this member cannot read its labels: " + e, e);
     }
   }
 
