@@ -1,8 +1,8 @@
 package io.isochron.catalog.client;
-import io.isochron.catalog.feed.CarriedRows;
 
 import static io.isochron.core.error.Invariants.invariant;
 
+import io.isochron.catalog.feed.CarriedRows;
 import io.isochron.catalog.feed.Feed;
 import io.isochron.catalog.feed.Landmark;
 import io.isochron.catalog.format4.Rules;
@@ -224,9 +224,9 @@ final class CatalogMirror {
                     .after()
                     .equals(new Known(now.clusterId(), now.index(), now.stampedAt()))) {
                   Applied next = replay(now, preview.event());
-Boot run = boot;
-// A preview brings no backfills.
-prepared = run == null || next.kept.rows().givesShardTo(run.node()) ? null : next;
+                  Boot run = boot;
+                  // A preview brings no backfills.
+                  prepared = run == null || next.kept.rows().givesShardTo(run.node()) ? null : next;
                 }
               }
               return Done.DONE;
@@ -251,9 +251,7 @@ prepared = run == null || next.kept.rows().givesShardTo(run.node()) ? null : nex
 
   private boolean takePrepared(long published) {
     Applied next = prepared;
-    return next != null
-        && next.state.index() <= published
-        && add(List.of(next.kept), next.state);
+    return next != null && next.state.index() <= published && add(List.of(next.kept), next.state);
   }
 
   /** Answers another node's poll. One that is too far behind has to ask the leader. */

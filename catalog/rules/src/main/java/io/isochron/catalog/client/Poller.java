@@ -1,10 +1,10 @@
 package io.isochron.catalog.client;
-import io.isochron.catalog.machine.Rules;
-import io.isochron.catalog.wire.CatalogMethods.Known;
 
+import io.isochron.catalog.machine.Rules;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.CatalogMethods.Known;
 import io.isochron.catalog.wire.CatalogMethods.News;
 import io.isochron.catalog.wire.Piece;
 import io.isochron.core.bytes.Codec;

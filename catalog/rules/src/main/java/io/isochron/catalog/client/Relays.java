@@ -1,8 +1,8 @@
 package io.isochron.catalog.client;
-import io.isochron.catalog.wire.CatalogMethods.Holder;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.CatalogMethods.Holder;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param holder null unless it is an engine node. Those at the top of the tree take all rows even
  *     with no children, since a recovery may need their last entries.
  */
-record Relays(Map<String, Node> nodes, @Nullable String parent, Duration gap, Duration pace, @Nullable Holder holder) {
+record Relays(
+    Map<String, Node> nodes,
+    @Nullable String parent,
+    Duration gap,
+    Duration pace,
+    @Nullable Holder holder) {
   private static final int CHILDREN = 6;
   private static final Duration LEAST_GAP = Duration.ofMillis(5);
   private static final Duration GAP_A_NODE = Duration.ofMillis(1).dividedBy(10);
@@ -48,7 +53,9 @@ record Relays(Map<String, Node> nodes, @Nullable String parent, Duration gap, Du
         place < CHILDREN ? null : engines.get(place / CHILDREN - 1).address(),
         Collections.max(List.of(LEAST_GAP, GAP_A_NODE.multipliedBy(nodes.size()))),
         pace,
- own.isEngine() ? new Holder(self, place < CHILDREN || (place + 1) * CHILDREN < engines.size()) : null);
+        own.isEngine()
+            ? new Holder(self, place < CHILDREN || (place + 1) * CHILDREN < engines.size())
+            : null);
   }
 
   /** The commit of a large write follows other entries closely, and must not fall in the gap. */

@@ -1,9 +1,9 @@
 package io.isochron.catalog.diff;
-import io.isochron.core.bytes.Since;
 
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.error.SqlState;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -26,7 +26,8 @@ final class RecordDiffer implements Differ {
 
   private static final Map<Class<?>, RecordDiffer> ALL = new ConcurrentHashMap<>();
 
-  private record Part(MethodHandle getter, Differ differ, Codec<Object> codec, boolean primitive, int since) {
+  private record Part(
+      MethodHandle getter, Differ differ, Codec<Object> codec, boolean primitive, int since) {
     @Nullable Object of(Object record) {
       try {
         return (Object) getter.invokeExact(record);
@@ -128,7 +129,8 @@ final class RecordDiffer implements Differ {
                 lookup.unreflect(component.getAccessor()).asType(MethodType.genericMethodType(1)),
                 Differ.of(component.getGenericType()),
                 Codec.ofDeclared(component.getGenericType()),
-                component.getType().isPrimitive(), since == null ? 1 : since.value()));
+                component.getType().isPrimitive(),
+                since == null ? 1 : since.value()));
       }
       return new Shape(
           parts.toArray(Part[]::new),

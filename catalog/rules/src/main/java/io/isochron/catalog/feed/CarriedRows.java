@@ -1,9 +1,10 @@
 package io.isochron.catalog.feed;
-import io.isochron.catalog.state.Backlog;
+
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Result;
+import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.MapChanges;

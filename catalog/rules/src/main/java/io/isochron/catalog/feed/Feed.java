@@ -1,8 +1,8 @@
 package io.isochron.catalog.feed;
-import io.isochron.catalog.wire.CatalogMethods.Backfill;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.CatalogMethods.Backfill;
 import io.isochron.catalog.wire.CatalogMethods.Event;
 import io.isochron.catalog.wire.CatalogMethods.Known;
 import io.isochron.catalog.wire.Seen;

@@ -47,7 +47,10 @@ public final class Source {
   }
 
   private synchronized CompletableFuture<News> wholeState(long after) {
-    if (whole == null || whole.index <= after || whole.fresh.hasPassed() || !feed.continues(whole.index)) {
+    if (whole == null
+        || whole.index <= after
+        || whole.fresh.hasPassed()
+        || !feed.continues(whole.index)) {
       CatalogState state = feed.state();
       Supplier<News> encoding =
           () ->

@@ -1,6 +1,6 @@
 package io.isochron.catalog.feed;
-import io.isochron.catalog.state.Change;
 
+import io.isochron.catalog.state.Change;
 import io.isochron.core.bytes.Since;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
@@ -55,7 +55,8 @@ public record StateDigest(int format, boolean withRows) {
   public long of(@Nullable Object value) {
     return switch (value) {
       case null -> 0;
-      case Change change when !withRows && change.rows() != null -> ofParts(change.carrying(Change.WITHHELD));
+      case Change change when !withRows && change.rows() != null ->
+          ofParts(change.carrying(Change.WITHHELD));
       case Record record -> ofParts(record);
       case Map<?, ?> map -> ofUnordered(map.entrySet());
       case Map.Entry<?, ?> entry -> mix(of(entry.getKey()), of(entry.getValue()));

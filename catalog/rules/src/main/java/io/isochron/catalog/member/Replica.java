@@ -1,6 +1,6 @@
 package io.isochron.catalog.member;
-import io.isochron.catalog.feed.CarriedRows;
 
+import io.isochron.catalog.feed.CarriedRows;
 import io.isochron.catalog.feed.Feed;
 import io.isochron.catalog.feed.Landmark;
 import io.isochron.catalog.format4.Redefinitions;
@@ -155,7 +155,8 @@ public final class Replica {
     Format.adopt(Math.max(Rules.VERSION, effect.state().formatVersion()), "the cluster");
     Step step = effect.step();
     machine.accept(result, step);
-    return publish(event, step, effect.records().definitions(), CarriedRows.of(result, state(), step.state()));
+    return publish(
+        event, step, effect.records().definitions(), CarriedRows.of(result, state(), step.state()));
   }
 
   /** Until version 5, every member and node runs the rules for itself. */
@@ -168,7 +169,8 @@ public final class Replica {
         step,
         step.events().isEmpty() || entry.format() < 3
             ? Bytes.EMPTY
-            : Redefinitions.between(state(), step), CarriedRows.NONE);
+            : Redefinitions.between(state(), step),
+        CarriedRows.NONE);
   }
 
   private Outcome publish(Event event, Step step, byte[] definitions, CarriedRows rows) {

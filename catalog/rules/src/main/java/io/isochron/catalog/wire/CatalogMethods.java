@@ -1,9 +1,9 @@
 package io.isochron.catalog.wire;
-import io.isochron.catalog.state.Change;
 
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;

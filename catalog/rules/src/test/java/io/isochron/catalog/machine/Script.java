@@ -79,6 +79,15 @@ final class Script {
     return machine.image().state();
   }
 
+  Machine.Image image() {
+    return machine.image();
+  }
+
+  /** For long scripts. The follower falls behind, so no other command may follow. */
+  void submitUnchecked(Command command) {
+    machine.apply(++index, new Entry(clock, request("gateway-1", command))).outcome().accepted();
+  }
+
   Boot boot(String node) {
     return state().nodes().get(node).currentBoot();
   }

@@ -1,5 +1,4 @@
 package io.isochron.host.copy;
-import io.isochron.core.error.SqlState;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +6,7 @@ import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Copy;
