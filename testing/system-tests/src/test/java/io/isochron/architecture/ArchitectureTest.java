@@ -32,7 +32,7 @@ class ArchitectureTest {
   /** The code that the simulation drives. */
   private static final String[] SIMULATED =
       packages(
-          "nodeapi host coordinator supervisor engine catalog.machine catalog.member catalog.client catalog.history");
+          "nodeapi host coordinator supervisor engine catalog.machine catalog.format4 catalog.diff catalog.member catalog.client catalog.history");
 
   @ParameterizedTest
   @CsvSource({
@@ -140,7 +140,7 @@ class ArchitectureTest {
         .check(CODE);
     noClasses()
         .that()
-        .resideOutsideOfPackages(packages("catalog.state catalog.machine"))
+        .resideOutsideOfPackages(packages("catalog.state catalog.machine catalog.format4"))
         .should()
         .callMethod(LogicalTable.Id.class, "first")
         .orShould()

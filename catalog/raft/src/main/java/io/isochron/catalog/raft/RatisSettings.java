@@ -13,8 +13,8 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where we differ from Ratis's defaults, and why. */
 final class RatisSettings {
-  static final SizeInBytes LARGEST_APPEND = SizeInBytes.valueOf(4 << 20);
-  static final SizeInBytes WRITE_BUFFER = SizeInBytes.valueOf(5 << 20);
+  static final SizeInBytes LARGEST_APPEND = SizeInBytes.valueOf(8 << 20);
+  static final SizeInBytes WRITE_BUFFER = SizeInBytes.valueOf(9 << 20);
 
   /**
    * Ratis notices a silent leader after one to two election timeouts, so these keep a failover near

@@ -6,6 +6,7 @@ import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Machine;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.machine.Result;
 import io.isochron.catalog.machine.Rules;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.core.error.IsochronException;
@@ -59,8 +60,10 @@ public final class Decider {
     void fail(Throwable cause);
   }
 
-  /** Leaves room for Raft's own fields in one message. */
-  private static final int LARGEST_ENTRY_BYTES = 3 << 20;
+  private static final int LARGEST_REQUEST_BYTES = 3 << 20;
+
+  /** A definition is in its result twice: for the state, and for the history. */
+  private static final int LARGEST_RESULT_BYTES = 7 << 20;
 
   private record Waiting(
       Entry entry,
@@ -112,10 +115,11 @@ public final class Decider {
   /** Refuses an entry that is too large for the log. */
   public static byte[] encoded(Entry entry) {
     byte[] bytes = entry.encode();
-    if (bytes.length > LARGEST_ENTRY_BYTES) {
+    int most = entry.request() instanceof Result ? LARGEST_RESULT_BYTES : LARGEST_REQUEST_BYTES;
+    if (bytes.length > most) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "a catalog command may take %d bytes, not %d; change fewer tables at once"
-              .formatted(LARGEST_ENTRY_BYTES, bytes.length));
+              .formatted(most, bytes.length));
     }
     return bytes;
   }

@@ -98,7 +98,9 @@ final class Script {
     Step step = Rules.areFrozenFor(state(), entry) ? runEverywhere(entry) : decide(entry);
     deltas.addAll(step.deltas());
     events.addAll(step.events());
-    assertThat(digestOf(follower.image().state())).isEqualTo(digestOf(state()));
+    if (!follower.image().state().equals(state())) {
+      assertThat(digestOf(follower.image().state())).isEqualTo(digestOf(state()));
+    }
     return step.outcome();
   }
 
@@ -112,11 +114,11 @@ final class Script {
     machine = new Machine(decision.after(), labels);
     Result logged = (Result) Entry.decode(decision.entry().encode()).request();
     follower.accept(logged, logged.effectOn(follower.image().state()).step());
-    assertThat(follower.image().runs()).isEqualTo(machine.image().runs());
+    assertThat(follower.image().runs().equals(machine.image().runs())).isTrue();
     return decision.effect().step();
   }
 
-  /** Records that hold arrays are never equal, and a set may have any order. */
+  /** For states with arrays in their records, which are never equal. */
   private static long digestOf(CatalogState state) {
     return new StateDigest(Format.CURRENT).of(state);
   }
