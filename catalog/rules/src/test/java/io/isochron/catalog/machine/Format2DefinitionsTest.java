@@ -20,12 +20,21 @@ class Format2DefinitionsTest {
   private static final List<Reservation.Name> NAMES =
       List.of(Reservation.Kind.RELATION.of("t"), Reservation.Kind.ROWS.of("t"));
 
-  private final Script script = new Script();
+  private final Script script = new Script(4);
   private final long reservation =
       script.submit(new Command.Reserve(0, User.ADMIN, NAMES, 0, false)).index();
   private final int table = createEarly();
   private final Command keep = new Command.Together(List.of(), List.of(reservation), null, null);
   private final Command abort = new Command.Abort(reservation);
+
+  /** The rules of version 5 know no reservations. */
+  @Test
+  void theVersionRisesOnlyOnceItIsTakenBack() {
+    assertThat(script.refusal(new Command.Upgrade(5)).message()).contains("rolled back");
+    script.submit(abort);
+    script.submit(new Command.Upgrade(5));
+    assertThat(script.state().formatVersion()).isEqualTo(5);
+  }
 
   private int createEarly() {
     Precondition precondition = Precondition.of(script.state(), Map.of(), 0);

@@ -215,7 +215,7 @@ class RetentionTest {
     Request truncate =
         script.request("gateway-1", new Command.As("ada", new Command.RaiseFloor(table, 3)));
     Step step =
-        Rules.apply(
+        io.isochron.catalog.format4.Rules.apply(
             script.state(), 1000, new Entry(script.clock, truncate, false, 0, 0), Labels.NONE);
     assertThat(step.state().tables().get(table).floor()).isEqualTo(3);
     assertThat(step.events()).isEmpty();

@@ -65,7 +65,7 @@ final class Script {
     this(Format.CURRENT, nodes);
   }
 
-  private Script(int version, List<Node> nodes) {
+  Script(int version, List<Node> nodes) {
     format = version;
     log(new Request.Bootstrap(new UUID(1, 2), nodes)).accepted();
     nodes.forEach(node -> start(node.name()));

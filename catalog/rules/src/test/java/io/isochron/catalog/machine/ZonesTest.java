@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Staged;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,7 +28,7 @@ class ZonesTest {
 
   @Test
   void anEntryOfAnEarlierFormatStillCommitsWithSealersInOneZone() {
-    Script script = cluster(ENGINES);
+    Script script = cluster(4, ENGINES);
     script.format = 0;
     script.submit(create("in_one_zone", "row", "column"));
 
@@ -95,7 +96,12 @@ class ZonesTest {
   }
 
   private static Script cluster(String zones) {
+    return cluster(Format.CURRENT, zones);
+  }
+
+  private static Script cluster(int version, String zones) {
     return new Script(
+        version,
         Stream.of(("gateway-1=a " + zones).split(" ", -1))
             .map(it -> it.split("=", -1))
             .map(it -> Script.node(it[0]).inZone(it[1]))
