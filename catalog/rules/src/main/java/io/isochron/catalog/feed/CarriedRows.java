@@ -16,7 +16,6 @@ import io.isochron.catalog.wire.CatalogMethods.Holder;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +55,7 @@ public final class CarriedRows {
   /** Those of the result that led from one state to another. */
   @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
   public static CarriedRows of(Result result, CatalogState before, CatalogState after) {
-    Map<byte[], List<String>> holders = new IdentityHashMap<>(result.rows().size());
+    IdentityHashMap<byte[], List<String>> holders = new IdentityHashMap<>(result.rows().size());
     List<Move> moves = new ArrayList<>();
     MapChanges.visit(
         before.tables(),
