@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A {@code regclass} string in a definition keeps its relation, as in a real PostgreSQL. */
 class NamingStringsTest extends GatewayTest {
@@ -151,7 +150,6 @@ class NamingStringsTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(value = "regclass is no type of its own", withExceptions = AssertionError.class)
   void aRelationIsShownByItsNameWhereverItComesFrom() throws SQLException {
     assertThat(one.run("SELECT to_regclass('#'), array_to_string(array_agg('#'::regclass), '')"))
         .isEqualTo(table + "," + table);
@@ -161,6 +159,6 @@ class NamingStringsTest extends GatewayTest {
   void aChoiceAmongRelationsIsNotSavedAsANumber() throws SQLException {
     one.run("CREATE TABLE #t (d TEXT DEFAULT coalesce(NULL, '#'::regclass))");
     assertThat(one.run("INSERT INTO #t DEFAULT VALUES RETURNING d")).isEqualTo(table);
-    one.refuses(SqlState.NOT_SUPPORTED, "SELECT 'of ' || coalesce(to_regclass('#'), 0)");
+    assertThat(one.run("SELECT 'of ' || coalesce(to_regclass('#'), 0)")).isEqualTo("of " + table);
   }
 }

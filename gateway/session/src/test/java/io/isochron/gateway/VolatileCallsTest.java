@@ -88,9 +88,6 @@ class VolatileCallsTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each window call is computed for all rows in turn",
-      withExceptions = AssertionError.class)
   void twoWindowCallsDrawARowAtATime() throws SQLException {
     one.run("CREATE SEQUENCE #_w");
     String call = "lag(nextval('#_w'), 0) OVER (ORDER BY id)";

@@ -6,6 +6,7 @@ import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Plan;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +15,7 @@ import java.util.Set;
 public final class SequenceCalls {
   private final List<SequenceCall> found = new ArrayList<>();
   private final Set<Plan> seen = Collections.newSetFromMap(new IdentityHashMap<>(0));
+  private final Set<Integer> sidesOfWindows = new HashSet<>();
   private int places;
 
   private SequenceCalls() {}
@@ -37,6 +39,9 @@ public final class SequenceCalls {
     int stage = plan instanceof Plan.Sort || plan instanceof Plan.Aggregate ? ++places : outerStage;
     int side = plan instanceof Plan.Window ? ++places : outerSide;
     PlanParts parts = PlanParts.of(plan);
+    if (side != outerSide) {
+      sidesOfWindows.add(side);
+    }
     parts.exprs().forEach(it -> visit(it, stage, side));
     int sideOfAll = readsAhead(plan) ? ++places : side;
     parts
@@ -65,7 +70,7 @@ public final class SequenceCalls {
     } else if (expr instanceof Expr.Subquery query) {
       visit(query.plan(), stage, side);
     } else if (expr instanceof Expr.SessionCall call && SequenceCall.is(call)) {
-      found.add(new SequenceCall(call, stage, side));
+      found.add(new SequenceCall(call, stage, side, sidesOfWindows.contains(side)));
     }
     ExprTrees.operands(expr).forEach(it -> visit(it, stage, side));
   }

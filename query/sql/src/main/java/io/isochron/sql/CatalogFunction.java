@@ -27,8 +27,11 @@ public enum CatalogFunction {
   REGTYPEOUT(TEXT, 1, BIGINT),
   REGNAMESPACEOUT(TEXT, 1, BIGINT),
   REGROLEOUT(TEXT, 1, BIGINT),
-  TO_REGCLASS(BIGINT, 1, TEXT),
-  TO_REGTYPE(BIGINT, 1, TEXT),
+  /** The same from the text of an array to that of another, by the function that is named. */
+  SYS_NAMES(TEXT, 2, TEXT, TEXT),
+
+  TO_REGCLASS(DataType.objectId("regclass"), 1, TEXT),
+  TO_REGTYPE(DataType.objectId("regtype"), 1, TEXT),
   QUOTE_IDENT(TEXT, 1, TEXT),
   FORMAT_TYPE(TEXT, 2, BIGINT, INTEGER),
   PG_TABLE_IS_VISIBLE(BOOLEAN, 1, BIGINT),

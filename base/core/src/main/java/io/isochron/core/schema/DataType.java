@@ -104,6 +104,10 @@ public record DataType(
    */
   public static final DataType INT2VECTOR = new DataType(Kind.TEXT, 0, 2);
 
+  /** A BIGINT of the scale 1 is of the first of these types, and so on. None is ever stored. */
+  private static final List<String> OBJECT_IDS =
+      List.of("regclass", "regtype", "regnamespace", "regrole");
+
   /** The views of formats 1 and 2 give an array's kind of element as its scale, by its place. */
   @SuppressWarnings("EnumOrdinal")
   public DataType {
@@ -127,6 +131,15 @@ public record DataType(
 
   public static DataType decimal(int precision, int scale) {
     return new DataType(Kind.DECIMAL, precision, scale);
+  }
+
+  /** The type {@code regclass} or its like: an oid that is shown as a name. */
+  public static DataType objectId(String name) {
+    return new DataType(Kind.BIGINT, 0, OBJECT_IDS.indexOf(name) + 1);
+  }
+
+  public boolean isObjectId() {
+    return kind == Kind.BIGINT && scale > 0;
   }
 
   public static DataType varchar(int length) {
@@ -232,6 +245,7 @@ public record DataType(
               + (kind == Kind.TIMESTAMPTZ ? " with time zone" : " without time zone");
       case ENUM -> requireNonNull(enumeration).name();
       case ARRAY -> element() + "[]";
+      case BIGINT -> isObjectId() ? OBJECT_IDS.get(scale - 1) : "bigint";
       default -> kind.name().toLowerCase(Locale.ROOT);
     };
   }

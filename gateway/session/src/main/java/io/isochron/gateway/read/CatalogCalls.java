@@ -20,19 +20,37 @@ import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statements;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of {@code pg_catalog}, for one statement. */
 record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
 
+  private static final Pattern OID = Pattern.compile("-?\\d{1,18}");
+
+  /** These take an oid's digits too. */
+  private static final Set<CatalogFunction> OF_NAMES =
+      Set.of(
+          CatalogFunction.REGCLASSIN,
+          CatalogFunction.REGTYPEIN,
+          CatalogFunction.REGNAMESPACEIN,
+          CatalogFunction.REGROLEIN,
+          CatalogFunction.TO_REGCLASS,
+          CatalogFunction.TO_REGTYPE);
+
   /** The first argument is not NULL. */
   @Nullable Object answer(CatalogFunction function, Rows in, int row) {
     String text =
         in.column(0) instanceof BytesVector texts ? new String(texts.get(row), UTF_8) : "";
     long oid = number(in, 0, row);
+    if (OF_NAMES.contains(function) && text.matches("-|\\d{1,10}")) {
+      return text.equals("-") ? 0 : Long.parseLong(text);
+    }
     return switch (function) {
       case REGCLASSIN ->
           relation(text)
@@ -50,16 +68,11 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
           objects
               .get()
               .roleOid(objects.get().state().access().user(parse(text, Tokens::name)).name());
-      case REGROLEOUT -> objects.get().roles().getOrDefault(oid, Long.toString(oid));
-      case REGCLASSOUT ->
-          objects
-              .get()
-              .find(oid)
-              .map(it -> objects.get().sqlName(it.schema(), it.name()))
-              .orElse(oid == 0 ? "-" : Long.toString(oid));
-      case REGTYPEOUT -> types().sqlName(oid).orElse(Long.toString(oid));
-      case REGNAMESPACEOUT ->
-          objects.get().schemaName(oid).map(Statement::identifier).orElse(Long.toString(oid));
+      case REGROLEOUT, REGCLASSOUT, REGTYPEOUT, REGNAMESPACEOUT -> nameOf(function, oid);
+      case SYS_NAMES ->
+          strings(in, row)
+              .map(it -> namesOf(CatalogFunction.named(it.getLast()).orElse(function), text))
+              .orElse(null);
       case QUOTE_IDENT -> identifier(text);
       case FORMAT_TYPE ->
           (in.column(1).isNull(row)
@@ -146,6 +159,30 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
           PG_TABLE_SIZE ->
           null;
     };
+  }
+
+  private String nameOf(CatalogFunction output, long oid) {
+    CatalogObjects all = objects.get();
+    Optional<String> name =
+        switch (output) {
+          case REGCLASSOUT -> all.find(oid).map(it -> all.sqlName(it.schema(), it.name()));
+          case REGTYPEOUT -> types().sqlName(oid);
+          case REGNAMESPACEOUT -> all.schemaName(oid).map(Statement::identifier);
+          case REGROLEOUT -> Optional.ofNullable(all.roles().get(oid)).map(Statement::identifier);
+          default -> Optional.empty();
+        };
+    return oid == 0 ? "-" : name.orElse(Long.toString(oid));
+  }
+
+  /** The text of an array of oids, with the name of each in its place. */
+  private String namesOf(CatalogFunction output, String array) {
+    return OID.matcher(array)
+        .replaceAll(
+            it -> {
+              String name = nameOf(output, Long.parseLong(it.group()));
+              return Matcher.quoteReplacement(
+                  '"' + name.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
+            });
   }
 
   /** 0 if the argument is left out, NULL or no number. */

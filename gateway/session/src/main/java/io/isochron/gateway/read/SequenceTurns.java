@@ -25,17 +25,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One statement's calls of sequences' functions. Numbers are drawn for a batch of rows at once,
- * unless another call may read or set the same sequence. Then the rows take turns, and a call that
- * cannot is refused. See journal/sequence-turns.md. It blocks.
+ * unless another call may draw on, read or set the same sequence. Then the rows take turns, and a
+ * call that cannot is refused. See journal/sequence-turns.md. It blocks.
  */
 final class SequenceTurns {
   /** Calls that are alike. A null sequence may be any. */
   private record Use(
-      String function, @Nullable String sequence, boolean draws, int stage, int side) {
+      String function,
+      @Nullable String sequence,
+      boolean draws,
+      int stage,
+      int side,
+      boolean isOfWindow) {
     boolean dependsOn(Use other) {
       return (draws || other.draws)
           && !function.equals(other.function)
-          && (sequence == null || other.sequence == null || sequence.equals(other.sequence));
+          && mayShareSequenceWith(other);
+    }
+
+    /** Whether the order of the two decides which numbers each gets. */
+    boolean drawsBeside(Use other) {
+      return draws && other.draws && stage == other.stage && mayShareSequenceWith(other);
+    }
+
+    private boolean mayShareSequenceWith(Use other) {
+      return sequence == null || other.sequence == null || sequence.equals(other.sequence);
     }
 
     boolean mayRunAheadOf(Use other) {
@@ -54,6 +68,9 @@ final class SequenceTurns {
   private final Set<Expr> once = new HashSet<>();
   private final Set<Expr> made = new HashSet<>();
 
+  /** Whether two calls draw on one sequence for each row. */
+  private boolean drawsTwice;
+
   /**
    * @param values computes an expression that reads no row
    */
@@ -67,7 +84,7 @@ final class SequenceTurns {
         var _ = idOf.apply(each);
       }
     }
-    if (calls.stream().map(it -> it.call().name()).distinct().count() < 2) {
+    if (calls.size() < 2) {
       return;
     }
     Map<Use, List<SequenceCall>> uses =
@@ -80,13 +97,25 @@ final class SequenceTurns {
                             idOf.apply(it).orElse(null),
                             it.draws(),
                             it.stage(),
-                            it.side())));
+                            it.side(),
+                            it.isOfWindow())));
     uses.forEach(
         (use, alike) -> {
           List<Use> others = uses.keySet().stream().filter(use::dependsOn).toList();
           if (!others.isEmpty()) {
             Set<Expr> numbers = others.stream().anyMatch(use::mayRunAheadOf) ? once : inTurn;
             alike.forEach(it -> numbers.add(numberOf(it.call())));
+          }
+          boolean hasTwin =
+              use.draws() && alike.stream().map(SequenceCall::call).distinct().count() > 1;
+          List<Use> rivals =
+              uses.keySet().stream()
+                  .filter(it -> it.equals(use) ? hasTwin : use.drawsBeside(it))
+                  .toList();
+          // Across a join, PostgreSQL's order depends on its plan too.
+          drawsTwice |= rivals.stream().anyMatch(it -> it.side() == use.side());
+          if (use.isOfWindow() && rivals.stream().anyMatch(it -> it.side() != use.side())) {
+            alike.forEach(it -> once.add(numberOf(it.call())));
           }
         });
   }
@@ -135,7 +164,7 @@ final class SequenceTurns {
   }
 
   boolean areNeeded() {
-    return !inTurn.isEmpty() || !once.isEmpty();
+    return drawsTwice || !inTurn.isEmpty() || !once.isEmpty();
   }
 
   /** The sequence that a call named as the statement began, if that is known. */
@@ -151,11 +180,11 @@ final class SequenceTurns {
         : rows > 1 && inTurn.contains(number)) {
       throw SqlState.NOT_SUPPORTED
           .error(
-              "%s() for several rows under a join, a window or ON CONFLICT DO UPDATE is not supported while another part of the statement uses that sequence's current number"
+              "%s() for several rows under a join, a window or ON CONFLICT DO UPDATE is not supported while another part of the statement uses that sequence"
                   .formatted(call.name()))
           .with(
               IsochronException.Field.HINT,
-              "Pass the number on as a column, in place of currval() or lastval().");
+              "Draw the number in a subquery, and pass it on as a column.");
     }
   }
 }

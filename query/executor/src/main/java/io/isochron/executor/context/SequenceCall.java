@@ -8,8 +8,9 @@ import java.util.Set;
  *
  * @param stage tells apart the inputs of sorts and aggregates, which end before a row comes out
  * @param side tells apart the inputs of joins and the like, which may be read ahead of the rest
+ * @param isOfWindow whether a window computes it, for rows ahead of the one that it gives
  */
-public record SequenceCall(Expr.SessionCall call, int stage, int side) {
+public record SequenceCall(Expr.SessionCall call, int stage, int side, boolean isOfWindow) {
   private static final Set<String> FUNCTIONS = Set.of("nextval", "setval", "currval", "lastval");
 
   public static boolean is(Expr.SessionCall call) {

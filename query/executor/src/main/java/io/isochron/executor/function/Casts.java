@@ -42,6 +42,7 @@ public final class Casts {
   /** Whether every value of one type is stored just as it would be in the other. */
   public static boolean changesNothing(DataType from, DataType to) {
     return Widening.keepsValues(from, to)
+        || from.kind() == Kind.BIGINT && to.kind() == Kind.BIGINT
         || to.equals(DataType.BPCHAR) && Types.isText(from.kind()) && !pads(from, to)
         || Types.isInteger(from.kind())
             && losesNothing(from, to)

@@ -6,6 +6,7 @@ import io.isochron.executor.plan.AggregateCall;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.ObjectIdCasts;
 import io.isochron.executor.plan.SortKey;
 import io.isochron.executor.plan.Types;
 import io.isochron.executor.plan.WindowCall;
@@ -27,6 +28,10 @@ public final class Functions {
   /** To these, the blanks at the end of a CHAR are part of it. */
   private static final Set<String> SEE_PADDING =
       Set.of("like", "ilike", "~", "~*", "!~", "!~*", "octet_length");
+
+  /** These take a value of any type by its text. */
+  private static final Set<String> PRINT =
+      Set.of("concat", "concat_ws", "format", "array_to_string");
 
   static {
     IntegerFunctions.addTo(OVERLOADS);
@@ -59,6 +64,29 @@ public final class Functions {
    * {@code least}. Comparisons, logic, IN, CASE, COALESCE and casts are in {@link Exprs}.
    */
   public static Expr call(String name, List<Expr> arguments) {
+    return resolve(
+        name,
+        arguments.stream().anyMatch(it -> it.type().scalar().isObjectId())
+            ? withObjectIds(name, arguments)
+            : arguments);
+  }
+
+  /** A {@code regclass} or its like stays one, or is taken by its name or by its number. */
+  private static List<Expr> withObjectIds(String name, List<Expr> arguments) {
+    boolean takesArray = arguments.stream().anyMatch(it -> it.type().isArray());
+    if (name.contains("json") || PRINT.contains(name) || name.equals("||") && !takesArray) {
+      return ExprTrees.map(arguments, ObjectIdCasts::names);
+    } else if (takesArray || generic(name) != null && !name.equals("nullif")) {
+      return arguments;
+    }
+    List<Expr> oids = ExprTrees.map(arguments, ObjectIdCasts::oids);
+    return name.equals("nullif")
+            || OVERLOADS.signatures(name).stream().anyMatch(it -> it.fits(oids))
+        ? oids
+        : ExprTrees.map(arguments, ObjectIdCasts::names);
+  }
+
+  private static Expr resolve(String name, List<Expr> arguments) {
     MissingFunctions.refuseForm(name, arguments);
     Expr composed =
         name.contains("json")
@@ -176,7 +204,13 @@ public final class Functions {
       arguments.forEach(it -> Types.requireEquality(it.type()));
     }
     boolean json = JsonBuilders.isAggregate(name);
-    List<Expr> given = json ? JsonBuilders.itemAndSeparator(name, arguments) : arguments;
+    List<Expr> taken =
+        seesNulls
+            ? arguments
+            : ExprTrees.map(
+                arguments,
+                json || name.equals("string_agg") ? ObjectIdCasts::names : ObjectIdCasts::oids);
+    List<Expr> given = json ? JsonBuilders.itemAndSeparator(name, taken) : taken;
     Signature signature = GroupSignatures.aggregate(name, given);
     List<Expr> coerced = signature.coerce(given);
     if (name.equals("array_agg")) {

@@ -42,6 +42,10 @@ record Signature(List<Kind> parameters, Function<List<Expr>, DataType> result) {
     return best;
   }
 
+  boolean fits(List<Expr> arguments) {
+    return score(arguments) != UNFIT;
+  }
+
   /** Exact matches count most, then conversions to a preferred type. Earlier overloads win ties. */
   private int score(List<Expr> arguments) {
     if (arguments.size() != parameters.size()) {

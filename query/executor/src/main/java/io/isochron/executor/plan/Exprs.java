@@ -59,6 +59,11 @@ public final class Exprs {
   }
 
   private static Expr convert(Expr operand, DataType type, boolean explicit) {
+    if (operand.type().scalar().isObjectId() && !operand.type().equals(type)) {
+      return convert(ObjectIdCasts.towards(operand, type), type, explicit);
+    } else if (type.isObjectId() && !operand.type().equals(type)) {
+      return ObjectIdCasts.to(operand, type);
+    }
     if (operand instanceof Expr.Untyped(Expr.Literal(_, byte[] text), String zone, boolean inDoubt)
         && text != null
         && zone != null
@@ -203,7 +208,8 @@ public final class Exprs {
                                 .formatted(construct, one, other))));
   }
 
-  private static List<Expr> comparable(List<Expr> values, Comparison comparison) {
+  private static List<Expr> comparable(List<Expr> given, Comparison comparison) {
+    List<Expr> values = ObjectIdCasts.compared(given);
     values.forEach(it -> Types.requireEquality(it.type()));
     boolean decimals = values.stream().anyMatch(it -> it.type().kind() == Kind.DECIMAL);
     boolean unpadded =

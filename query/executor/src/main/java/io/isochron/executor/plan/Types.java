@@ -109,6 +109,12 @@ public final class Types {
    * scales give NUMERIC, since each value keeps its own.
    */
   public static Optional<DataType> common(DataType one, DataType other) {
+    // A BIGINT stands for an oid here, which PostgreSQL prefers where it comes first.
+    if (one.isObjectId() && isInteger(other.kind())) {
+      return Optional.of(one).filter(_ -> !other.isObjectId() || other.equals(one));
+    } else if (other.isObjectId() && isInteger(one.kind())) {
+      return Optional.of(one.kind() == Kind.BIGINT ? one : other);
+    }
     if (one.equals(DataType.REAL) && isExact(other.kind())
         || other.equals(DataType.REAL) && isExact(one.kind())) {
       return Optional.of(DataType.REAL);

@@ -86,8 +86,7 @@ final class Assignments {
     try {
       return token != null && token.is("default")
           ? defaultOf(column)
-          : Constants.assign(
-              ObjectIds.assigned(binder.bind(value), value, syntax, column.type()), column);
+          : Constants.assign(binder.bind(value), column);
     } catch (IsochronException e) {
       throw syntax.locate(e, value);
     }

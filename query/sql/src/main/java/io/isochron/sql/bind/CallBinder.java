@@ -123,8 +123,7 @@ final class CallBinder {
       throw SqlState.WRONG_OBJECT_TYPE.error(
           "DISTINCT or FILTER specified, but " + name + " is not an aggregate function");
     }
-    List<SqlNode> given = trimmed(arguments);
-    return scalar(name, ObjectIds.operands(name, binder.bindAll(given), given, syntax));
+    return scalar(name, binder.bindAll(trimmed(arguments)));
   }
 
   private Expr aggregate(

@@ -220,8 +220,7 @@ final class ExprBinder {
             case "=", "<>", "<", "<=", ">", ">=" -> new Predicates(this).compare(name, call);
             case Syntax.COLLATE -> bind(operands.getFirst());
             case "from" -> throw syntax.syntaxError(call);
-            default ->
-                Functions.call(name, ObjectIds.operands(name, bindAll(operands), operands, syntax));
+            default -> Functions.call(name, bindAll(operands));
           };
       default -> new Predicates(this).bind(call);
     };
@@ -248,7 +247,7 @@ final class ExprBinder {
     if (objectId != null) {
       return ObjectIds.cast(operand, objectId);
     }
-    Expr cast = Exprs.cast(ObjectIds.assigned(operand, call.operand(0), syntax, type), type);
+    Expr cast = Exprs.cast(operand, type);
     return type.kind() == DataType.Kind.DECIMAL ? Digits.declare(Constants.fold(cast)) : cast;
   }
 

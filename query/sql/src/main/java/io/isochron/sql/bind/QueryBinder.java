@@ -310,11 +310,7 @@ final class QueryBinder {
   static List<List<Expr>> unify(List<List<Expr>> rows, String construct) {
     List<List<Expr>> columns =
         IntStream.range(0, rows.getFirst().size())
-            .mapToObj(
-                i ->
-                    Exprs.unify(
-                        ObjectIds.amongOids(rows.stream().map(row -> row.get(i)).toList()),
-                        construct))
+            .mapToObj(i -> Exprs.unify(rows.stream().map(row -> row.get(i)).toList(), construct))
             .toList();
     return IntStream.range(0, rows.size())
         .mapToObj(i -> columns.stream().map(column -> Constants.fold(column.get(i))).toList())

@@ -1,6 +1,7 @@
 package io.isochron.sql.bind;
 
 import io.isochron.core.error.SqlState;
+import io.isochron.executor.SequenceCalls;
 import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
@@ -81,10 +82,11 @@ final class SelectBinder {
     }
     SelectBinder list = new SelectBinder(queries, select, queries.binding.changeScope, rows);
     ExprBinder binder = new ExprBinder(queries, list.scope, "RETURNING");
-    return new Relation(
-        rows.node(),
-        list.items.stream().map(Item::name).toList(),
-        list.items.stream().map(it -> Constants.typed(it.binder().apply(binder))).toList());
+    return ObjectIds.shown(
+        new Relation(
+            rows.node(),
+            list.items.stream().map(Item::name).toList(),
+            list.items.stream().map(it -> Constants.typed(it.binder().apply(binder))).toList()));
   }
 
   Relation bind(SqlNodeList order) {
@@ -145,18 +147,42 @@ final class SelectBinder {
     if (select.isDistinct()) {
       return distinct(rows, keys, order);
     }
-    // Subqueries may become joins, which keep no order, so they go below the sort. A volatile
-    // value is computed in the sorted order, unless it is what is sorted by. With no sort, a
-    // subquery keeps its turn after a call that draws, whose number it may read.
+    // A volatile key is drawn before the sort, and stands for all that is written like it.
+    List<Definition<Expr>> drawn =
+        Stream.concat(rows.values().stream(), keys.stream().map(SortKey::value))
+            .filter(VolatileFunction::isCalledBy)
+            .filter(it -> keys.stream().map(SortKey::value).anyMatch(it::equals))
+            .distinct()
+            .map(queries.workspace::define)
+            .toList();
+    UnaryOperator<Expr> reading = it -> VolatileCalls.reading(drawn, it);
+    Relation keyed =
+        new Relation(
+            Node.extend(rows.node(), drawn), rows.names(), ExprTrees.map(rows.values(), reading));
+    // With no sort, a subquery keeps its turn after a call that draws, whose number it may read.
     boolean takeTurns = keys.isEmpty() && Volatility.affects(rows.values());
+    List<SortKey> sortedBy = keys.stream().map(it -> it.map(reading)).toList();
     Relation computed =
-        queries.workspace.materialize(
-            rows,
-            it ->
-                VolatileFunction.isCalledBy(it)
-                    ? keys.stream().anyMatch(key -> key.value().equals(it))
-                    : Nodes.hasSubquery(it) && !takeTurns);
-    return sorted(computed, rows.values(), keys);
+        queries.workspace.materialize(keyed, it -> !takeTurns && comesBeforeSort(it, sortedBy));
+    return sorted(computed, keyed.values(), sortedBy);
+  }
+
+  /**
+   * Subqueries may become joins, which keep no order, so they go below the sort. A volatile value
+   * is computed in the sorted order. PostgreSQL does not see a sequence in a subquery as one, but
+   * needs no sort to follow a primary key.
+   */
+  private boolean comesBeforeSort(Expr value, List<SortKey> keys) {
+    if (!Nodes.hasSubquery(value) || VolatileCalls.isMadeDirectlyBy(value)) {
+      return false;
+    }
+    if (keys.isEmpty() || SequenceCalls.in(List.of(value)).isEmpty()) {
+      return !VolatileFunction.isCalledBy(value);
+    }
+    return from.ranges().size() != 1
+        || from.ranges().getFirst().key().stream()
+            .limit(1)
+            .noneMatch(keys.getFirst().value()::equals);
   }
 
   private List<Expr> where() {
@@ -194,10 +220,7 @@ final class SelectBinder {
       }
     } else {
       SqlNode value = item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
-      items.add(
-          new Item(
-              ColumnNames.of(item, syntax),
-              binder -> ObjectIds.shown(binder.bind(value), value, syntax)));
+      items.add(new Item(ColumnNames.of(item, syntax), binder -> binder.bind(value)));
     }
   }
 

@@ -27,7 +27,8 @@ public final class Selects {
 
   public static Planned.Select plan(Tokens tokens, Binding binding) {
     Syntax syntax = binding.parse(tokens);
-    Relation query = new QueryBinder(binding, syntax).bindTyped(syntax.root(), Scope.EMPTY);
+    Relation query =
+        ObjectIds.shown(new QueryBinder(binding, syntax).bindTyped(syntax.root(), Scope.EMPTY));
     Plan plan = binding.plan(query);
     // A point read checks only its table, and so would miss a change to a view.
     boolean namesOthers =

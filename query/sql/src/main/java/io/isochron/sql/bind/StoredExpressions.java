@@ -145,8 +145,7 @@ public final class StoredExpressions {
             it -> "'" + VolatileFunction.BY_ID + stored.sequences().get(it.text()) + "'");
     ExprBinder binder = binder(text, rows(List.of(), binding), "DEFAULT expressions", binding);
     SqlNode node = expressionOf(binder);
-    return Constants.assign(
-        ObjectIds.assigned(binder.bind(node), node, binder.queries.syntax, column.type()), column);
+    return Constants.assign(binder.bind(node), column);
   }
 
   /** The strings that name relations, less those whose sequences it keeps by id. */

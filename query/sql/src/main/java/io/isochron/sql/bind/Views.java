@@ -80,6 +80,7 @@ final class Views {
       DataType stored = columns.get(i).type();
       DataType now = values.get(i).type();
       if (!now.equals(stored)
+          && !now.scalar().isObjectId()
           && !now.scalar().isSameEnum(stored.scalar())
           && (Widening.keepsValues(now, stored)
               || stored.scalar().equals(DataType.REAL) && now.scalar().equals(DataType.DOUBLE)

@@ -7,6 +7,7 @@ import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Types;
 import io.isochron.sql.CatalogFunction;
 import io.isochron.sql.VolatileFunction;
+import io.isochron.sql.logical.Definition;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +23,25 @@ final class VolatileCalls {
             .findFirst()
             .orElse(value)
         : value;
+  }
+
+  /** An expression that reads some drawn values from their columns, wherever it has their like. */
+  static Expr reading(List<Definition<Expr>> drawn, Expr expr) {
+    if (drawn.isEmpty()) {
+      return expr;
+    }
+    List<Expr> values = drawn.stream().map(Definition::value).toList();
+    int place = values.indexOf(values.contains(expr) ? expr : among(values, expr));
+    return place >= 0
+        ? drawn.get(place).column()
+        : ExprTrees.mapOperands(expr, it -> reading(drawn, it));
+  }
+
+  /** Whether an expression makes such a call other than in a subquery. */
+  static boolean isMadeDirectlyBy(Expr expr) {
+    return expr instanceof Expr.SessionCall call && VolatileFunction.named(call.name()).isPresent()
+        || !(expr instanceof Expr.Subquery)
+            && ExprTrees.operands(expr).stream().anyMatch(VolatileCalls::isMadeDirectlyBy);
   }
 
   private static Expr unnumbered(Expr expr) {

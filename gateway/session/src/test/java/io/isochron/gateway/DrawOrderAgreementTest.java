@@ -1,0 +1,100 @@
+package io.isochron.gateway;
+
+import io.isochron.core.error.SqlState;
+import io.isochron.testkit.postgres.PostgresServer;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+
+/** Several calls of one sequence give each row the numbers that it gets in a real PostgreSQL. */
+class DrawOrderAgreementTest extends GatewayTest {
+  private static final String TABLES =
+      """
+      CREATE SEQUENCE #s; CREATE TABLE #r (a INT, b INT);
+      INSERT INTO #r VALUES (3, 1), (1, 1), (2, 0);
+      CREATE TABLE #k (a INT PRIMARY KEY); INSERT INTO #k VALUES (3), (1), (2);
+      CREATE TABLE #t (v BIGINT, id INT PRIMARY KEY DEFAULT nextval('#s'), w BIGINT);
+      CREATE TABLE #d (id INT PRIMARY KEY DEFAULT nextval('#s'), v INT DEFAULT nextval('#s'), w INT);
+      CREATE VIEW #v AS SELECT nextval('#s') AS n FROM generate_series(1, 3) g""";
+
+  private static final String STATEMENTS =
+      """
+      SELECT @, @ FROM ~
+      SELECT @ * 100 + @, ARRAY[@, @], concat(@, '-', @) FROM ~
+      SELECT CASE WHEN a = 2 THEN @ ELSE -@ END, coalesce(nullif(@ % 2, 0), @) FROM ~
+      SELECT @, nextval(CASE WHEN a > 0 THEN '#s' END::text) FROM ~
+      SELECT setval('#s', a), setval('#s', 10 * a), @ FROM ~
+      SELECT @, @ FROM ~ ORDER BY a DESC
+      SELECT @, @ FROM #r ORDER BY a LIMIT 1 OFFSET 1
+      SELECT @, @ FROM ~ ORDER BY 2 DESC
+      SELECT @ FROM ~ WHERE @ > 1
+      SELECT n, @ FROM (SELECT @ n FROM ~) q
+      SELECT n, @ FROM #v
+      SELECT DISTINCT @, @ FROM ~ ORDER BY 1
+      SELECT sum(@), max(@), array_agg(@) FROM ~
+      SELECT @ + 0, @ - 0, count(*) FROM ~ GROUP BY 1, 2 ORDER BY 1
+      SELECT @, @ + 100 FROM ~ ORDER BY @ DESC
+      SELECT @, @ FROM ~ ORDER BY 2 DESC, 1
+      SELECT @, (SELECT @) FROM #k ORDER BY a
+      SELECT @, (SELECT currval('#s')) FROM #k ORDER BY a DESC
+      SELECT @, (SELECT @ + 0 * a) FROM #k ORDER BY a
+      SELECT @, (SELECT @) FROM ~
+      SELECT (SELECT @), @ FROM ~
+      SELECT @, (SELECT @ + 0 * a) FROM ~
+      SELECT (SELECT @ + 0 * a), (SELECT @ + 0 * a) FROM ~
+      SELECT @, (SELECT @) FROM #r ORDER BY a
+      SELECT (SELECT @), @ FROM #r ORDER BY a
+      SELECT @, (SELECT @ + 0 * a) FROM ~ ORDER BY a DESC
+      SELECT (SELECT @ + 0 * a), @ FROM ~ ORDER BY a DESC
+      SELECT (SELECT @ + 0 * a), (SELECT @ + 0 * a) FROM ~ ORDER BY a DESC
+      SELECT @, (SELECT currval('#s') + 0 * a) FROM ~ ORDER BY a DESC
+      SELECT @, (SELECT currval('#s')) FROM ~ ORDER BY a DESC
+      SELECT lag(@) OVER w, lag(@) OVER w FROM ~ WINDOW w AS (ORDER BY a DESC)
+      SELECT @, lead(@) OVER w, first_value(@) OVER w FROM ~ WINDOW w AS (ORDER BY a)
+      SELECT @, row_number() OVER (ORDER BY a DESC), @ FROM ~
+      SELECT sum(@) OVER w, max(@) OVER w FROM ~ WINDOW w AS (ORDER BY a DESC)
+      INSERT INTO #t (v, w) SELECT @, @ FROM ~ RETURNING *
+      INSERT INTO #t (w) SELECT @ FROM ~ RETURNING *
+      INSERT INTO #t (w) SELECT a FROM ~ RETURNING id, @
+      INSERT INTO #t (w) VALUES (@), (@) RETURNING *
+      INSERT INTO #d (w) SELECT a FROM ~ RETURNING *
+      """;
+
+  @Test
+  void eachRowGetsItsNumbers() throws IOException, SQLException {
+    SoftAssertions all = new SoftAssertions();
+    try (PostgresServer server = new PostgresServer();
+        Connection connection = server.connect()) {
+      Sql postgres = new Sql(connection, table);
+      postgres.run(TABLES);
+      one.run(TABLES);
+      for (String statement : STATEMENTS.lines().toList()) {
+        all.assertThat(outcome(one, statement))
+            .as(statement)
+            .isEqualTo(outcome(postgres, statement));
+      }
+    }
+    all.assertAll();
+  }
+
+  @Test
+  void aCallBesideOneThatAWindowMakesAheadIsRefused() throws SQLException {
+    one.run(TABLES);
+    one.refuses(SqlState.NOT_SUPPORTED, spelled("SELECT sum(@) OVER (ORDER BY a), @ FROM ~"));
+  }
+
+  private static String outcome(Sql sql, String statement) throws SQLException {
+    sql.run("TRUNCATE #t, #d; SELECT setval('#s', 1)");
+    try {
+      return sql.run(spelled(statement));
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
+  }
+
+  private static String spelled(String statement) {
+    return statement.replace("@", "nextval('#s')").replace("~", "generate_series(1, 3) a");
+  }
+}

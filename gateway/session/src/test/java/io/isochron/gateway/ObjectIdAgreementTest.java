@@ -1,0 +1,94 @@
+package io.isochron.gateway;
+
+import io.isochron.testkit.postgres.PostgresServer;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+
+/** A {@code regclass} or its like is a name or a number just where it is in a real PostgreSQL. */
+class ObjectIdAgreementTest extends GatewayTest {
+  private static final String USES =
+      """
+      SELECT @, (@)::text, (@)::varchar(3), text(@), (@)::oid = (@)::oid::text::bigint
+      SELECT CASE WHEN n = 1 THEN @ END, CASE WHEN n = 1 THEN 0 ELSE @ END FROM ~ ORDER BY n
+      SELECT coalesce(NULL, @), coalesce(@, 0), coalesce(0, @), greatest(@, @), least(@, NULL)
+      SELECT coalesce((@)::oid, @) = (@)::oid, nullif(@, 0)::text = (@)::oid::text
+      SELECT max(@)::text = (@)::oid::text, count(DISTINCT @) FROM ~
+      SELECT @ UNION SELECT @
+      SELECT NULL UNION ALL SELECT @ UNION ALL SELECT 0
+      SELECT @ INTERSECT SELECT @
+      VALUES (@), (NULL)
+      SELECT (SELECT @), (SELECT @ FROM ~ WHERE n = o) FROM generate_series(2, 3) o ORDER BY o
+      SELECT r, r::text, r = @, r::oid = @, r IN (SELECT @), r IS DISTINCT FROM @ FROM (SELECT @ r) q
+      WITH w AS (SELECT @ r, n FROM ~) SELECT r, count(*) FROM w GROUP BY r
+      WITH RECURSIVE w (r, i) AS (SELECT @, 1 UNION SELECT r, i + 1 FROM w WHERE i < 2) TABLE w
+      SELECT DISTINCT @ FROM ~
+      SELECT * FROM (SELECT @ r) a JOIN (SELECT @ r) b USING (r)
+      SELECT * FROM (SELECT @ r) a FULL JOIN (SELECT @ r) b USING (r)
+      SELECT r || '!', '!' || r, concat(r, 1), concat_ws('-', r, r) FROM (SELECT @ r) q
+      SELECT array_agg(@), array_agg(DISTINCT @), array_agg(@)::text, array_agg(@)::text[], array_to_string(array_agg(@), '+') FROM ~
+      SELECT ARRAY[@, NULL], ARRAY[@] || @, ARRAY[@] || ARRAY[@], array_append(ARRAY[@], @), (ARRAY[@])[1], ARRAY(SELECT @), ARRAY(SELECT @ WHERE false)
+      SELECT array_remove(ARRAY[@, NULL], NULL), array_position(ARRAY[@], @), ARRAY[@] @> ARRAY[@], cardinality(ARRAY[@]), concat(ARRAY[@]), ARRAY[@]::text[]
+      SELECT unnest(ARRAY[@, @]), @ = ANY (ARRAY[@]), (@)::oid = ANY (ARRAY[@])
+      SELECT * FROM unnest(ARRAY[@])
+      SELECT to_json(@), to_jsonb(ARRAY[@]), json_build_object('a', @, @, 1), jsonb_build_array(@)
+      SELECT json_agg(@), jsonb_agg(DISTINCT @), json_object_agg(@, @) FROM ~
+      SELECT lag(@) OVER w, lead(@, 1, 0) OVER w, first_value(@) OVER w, array_agg(@) OVER w FROM ~ WINDOW w AS (ORDER BY n) ORDER BY n
+      INSERT INTO #t SELECT 1, r FROM (SELECT @ r) q RETURNING s, @, ARRAY[@]
+      UPDATE #t SET s = (SELECT @) RETURNING s
+      SELECT (k::int - k)::regclass, (k::int - k)::regtype, count(*) FROM #t GROUP BY 1, 2
+      DELETE FROM #t RETURNING coalesce(NULL, @)
+      CREATE VIEW #v AS SELECT @ r, ARRAY[@] a
+      SELECT r, a, r = @, r::oid = (@)::oid FROM #v
+      DROP VIEW #v
+      """;
+
+  private static final String VALUES =
+      """
+      to_regclass('#t')
+      '"#A b"'::regclass
+      to_regtype('int4')
+      1043::regtype
+      'public'::regnamespace
+      to_regclass('#none')
+      """;
+
+  private static final String OTHERS =
+      """
+      SELECT * FROM to_regclass('#t')
+      SELECT r FROM (VALUES ('text'::regtype), ('boolean'), ('bigint')) v (r) ORDER BY r
+      SELECT '#t'::regclass IN ('#t', 'pg_class'), '23'::text::regtype, '-'::regclass::oid
+      SELECT 0::regproc, 0::regrole, 0::regnamespace, 'now'::regproc, ARRAY['now'::regproc]
+      """;
+
+  @Test
+  void eachUseGivesPostgresAnswer() throws IOException, SQLException {
+    SoftAssertions all = new SoftAssertions();
+    try (PostgresServer server = new PostgresServer();
+        Connection connection = server.connect()) {
+      Sql postgres = new Sql(connection, table);
+      String tables = "CREATE TABLE #t (k INT PRIMARY KEY, s TEXT); CREATE TABLE \"#A b\" (k INT)";
+      postgres.run(tables);
+      one.run(tables);
+      StringBuilder script = new StringBuilder(OTHERS);
+      VALUES.lines().forEach(value -> script.append(USES.replaceAll("@(?!>)", value)));
+      for (String statement :
+          script.toString().replace("~", "generate_series(1, 2) n").lines().toList()) {
+        all.assertThat(outcome(one, statement))
+            .as(statement)
+            .isEqualTo(outcome(postgres, statement));
+      }
+    }
+    all.assertAll();
+  }
+
+  private static String outcome(Sql sql, String statement) {
+    try {
+      return sql.run(statement);
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
+  }
+}
