@@ -16,6 +16,15 @@ At version 3 a resumed write turned 150 into 110. No numbers were measured for t
 Refusing the rise would leave clusters of version 4 wrong. So from version 5 the leader submits an ordinary definition for each twin until none is left.
 That also covers a promoted standby and a restored cluster.
 
-**Left.** Until the rise, version 3 still shows a commit that only one zone has; refusing that would refuse every commit.
-A read of a delta from before the renumbering has the right values, under the twin's type number. That column is then of another type than today's, so comparing the two needs a cast to text.
+**Old faults before the rise.**
+
+| Fault | Now |
+| --- | --- |
+| Version 3 shows a commit that only one zone has | The gateway refuses commits, but only where one zone's members are a majority. Holding back every read until a second zone has the entry would be version 4's design again |
+| Two enums share their labels in `pg_enum` | That view, and a look-up of the shared oid, are refused until they are apart |
+| A rename races a `regclass` string | The definition is refused, unless the string is kept by id. Version 4 has no lock for a name that exists |
+| A narrow sequence repeats just after a recovery | [The counters move first](sequence-pace.md) |
+| ClickHouse's deltas are unsigned | The signature follows the layout under its checksum, where the readers of formats 3 and 4 stop short of it |
+
+**Left.** A read of a delta from before the renumbering has the right values, under the twin's type number. That column is then of another type than today's, so comparing the two needs a cast to text.
 A new id in the columns of past deltas would avoid that, but a standby's stream cannot change those.

@@ -8,6 +8,6 @@
 
 Dropping a column, a constraint or an identity counts as a drop. A definition locks what it names (`Define.used`), so a rename cannot miss it. A write is refused if its path gives a bare string another meaning (`BareStrings`).
 
-**Left.** Below version 5 there is no such lock.
+Below version 5 there is no such lock, so such a definition is refused.
 
 **Test.** `NamingStringsTest`, beside PostgreSQL.

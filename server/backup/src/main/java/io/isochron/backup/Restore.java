@@ -6,6 +6,7 @@ import io.isochron.backup.BackupMethods.Begin;
 import io.isochron.backup.BackupMethods.Delivery;
 import io.isochron.backup.BackupMethods.Sealed;
 import io.isochron.backup.BackupMethods.Stored;
+import io.isochron.catalog.machine.LostNumbers;
 import io.isochron.catalog.machine.RestoredState;
 import io.isochron.catalog.raft.CatalogAdmin;
 import io.isochron.catalog.state.CatalogState;
@@ -58,7 +59,10 @@ public final class Restore {
   }
 
   static CatalogState skipping(CatalogState restored, long highestKnown) {
-    return RestoredState.skipping(restored, firstOwnDelta(restored, highestKnown));
+    Duration lostTime = Duration.between(restored.stampedAt(), Instant.now());
+    return RestoredState.skipping(
+        restored.withCounters(LostNumbers.unpaced(restored, lostTime)),
+        firstOwnDelta(restored, highestKnown));
   }
 
   /** A number beyond any that the cluster which was backed up has given out since. */

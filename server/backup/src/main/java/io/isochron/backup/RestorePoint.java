@@ -4,9 +4,11 @@ import io.isochron.backup.IncrementFile.Offset;
 import io.isochron.backup.stream.RemoteApplier;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.SiteCommand;
+import io.isochron.catalog.machine.LostNumbers;
 import io.isochron.catalog.machine.Sites;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaGaps;
+import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.stream.Commit;
@@ -21,7 +23,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -47,6 +51,7 @@ public final class RestorePoint {
   private final Chain chain;
   private final Contents whole;
   private final long delta;
+  private final LaterNumbers later = new LaterNumbers();
 
   private List<IncrementFile> way = List.of();
   private int version;
@@ -71,7 +76,7 @@ public final class RestorePoint {
       try {
         Chain chain = new Chain(place);
         if (chain.start().delta() <= delta && delta <= chain.end().delta()) {
-          return new RestorePoint(chain, delta, offset -> offset.delta() >= delta);
+          return new RestorePoint(chain, delta, offset -> offset.delta() >= delta).knowing(root);
         }
         chains.addFirst(chain);
       } catch (IsochronException e) {
@@ -82,7 +87,7 @@ public final class RestorePoint {
     for (Chain chain : chains) {
       try {
         if (delta < chain.start().delta()) {
-          return new RestorePoint(chain, delta, _ -> true);
+          return new RestorePoint(chain, delta, _ -> true).knowing(root);
         }
       } catch (IsochronException e) {
         reason = reason.isEmpty() ? ", since " + e.getMessage() : reason;
@@ -137,6 +142,13 @@ public final class RestorePoint {
     }
   }
 
+  private RestorePoint knowing(BackupLocation root) {
+    if (!way.isEmpty() || !whole.state().sequences().byName().isEmpty()) {
+      finishedIn(root).forEach(it -> later.read(it, chain.start().cluster(), delta));
+    }
+    return this;
+  }
+
   /** Reads the increments of the way, up to the first that is damaged. */
   private boolean isWhole(List<IsochronException> damage) {
     isHeld = delta <= chain.start().delta();
@@ -173,11 +185,6 @@ public final class RestorePoint {
     return delta;
   }
 
-  /** The time of the whole backup, by which it has every sequence's numbers. */
-  public Instant baseTime() {
-    return whole.state().stampedAt();
-  }
-
   /** What forms the cluster. {@link #finish} must follow. */
   public Restore restore(ClusterConfig config) {
     Restore restore =
@@ -188,7 +195,8 @@ public final class RestorePoint {
             config,
             state ->
                 way.isEmpty()
-                    ? Restore.skipping(state, chain.end().delta())
+                    ? Restore.skipping(
+                        state.withCounters(later.furthest(state)), chain.end().delta())
                     : Sites.following(state, chain.start()));
     ownCluster = restore.clusterId();
     return restore;
@@ -255,6 +263,11 @@ public final class RestorePoint {
       throw SqlState.ROLLED_BACK.error(
           "the cluster has replayed only up to delta " + state.lastDelta());
     }
+    CatalogState known = state.withCounters(later.furthest(state));
+    Map<Integer, Sequences.Counter> moved = new TreeMap<>(later.furthest(state));
+    moved.putAll(
+        LostNumbers.unpaced(known, Duration.between(whole.state().stampedAt(), Instant.now())));
+    StoppedSequences.move(operator, state, moved);
     var promote =
         new SiteCommand.Promote(
             SiteCommand.Promote.Kind.RESTORE, Restore.firstOwnDelta(state, chain.end().delta()));

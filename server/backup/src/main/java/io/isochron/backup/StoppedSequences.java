@@ -1,14 +1,16 @@
 package io.isochron.backup;
 
-import io.isochron.catalog.machine.LostNumbers;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.SiteCommand;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Sequence;
+import io.isochron.catalog.state.Sequences;
+import io.isochron.catalog.state.Site;
 import io.isochron.client.Operator;
 import io.isochron.client.OperatorMethods;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** The sequences that a restore, a recovery or a failover has left in doubt. */
 public final class StoppedSequences {
@@ -17,35 +19,34 @@ public final class StoppedSequences {
 
   private StoppedSequences() {}
 
-  /** Ends a skip below version 5, and returns a line for each sequence that it stops. It blocks. */
-  public static List<String> stopBelowVersion5(Operator operator, Instant lostSince) {
-    CatalogState state = Backup.latest(new RetryingCalls(operator));
-    List<String> lines = new ArrayList<>();
-    if (state.formatVersion() < 5 && state.site().upstream() == null) {
-      for (var move : LostNumbers.unpaced(state, Duration.between(lostSince, Instant.now()))) {
-        var _ = operator.ask(OperatorMethods.SUBMIT, move);
-        Sequence it = move.sequence();
-        if (move.value() == it.options().end()) {
-          lines.add(
-              WARNING.formatted(it.name())
-                  + "; it stood at %d, and is now at its end"
-                      .formatted(state.sequences().counterOf(it).last()));
-        }
+  /** Moves counters of a cluster that still follows another, and so gives out no number yet. */
+  public static void move(
+      Operator operator, CatalogState state, Map<Integer, Sequences.Counter> moved) {
+    Site.Upstream upstream = state.site().upstream();
+    if (upstream != null && !moved.isEmpty()) {
+      if (state.formatVersion() < 4) {
+        var _ =
+            operator.ask(OperatorMethods.SUBMIT, new Command.Upgrade(4)); // Its replay has none.
       }
+      var replay = new SiteCommand.Replay(upstream.position(), List.of(), List.of(), moved);
+      var _ = operator.ask(OperatorMethods.SUBMIT, new Command.OfSite(replay));
     }
-    return lines;
-  }
-
-  /** The same after a recovery or a failover, whose gap tells when the loss began. */
-  public static List<String> stopBelowVersion5(Operator operator) {
-    var gaps = Backup.latest(new RetryingCalls(operator)).gaps().gaps();
-    return gaps.isEmpty() ? List.of() : stopBelowVersion5(operator, gaps.getLast().from());
   }
 
   /** A line for each, which tells the operator what to do. It blocks. */
   public static List<String> warnings(Operator operator) {
-    return Backup.latest(new RetryingCalls(operator)).sequences().inDoubt().stream()
-        .map(WARNING::formatted)
-        .toList();
+    CatalogState state = Backup.latest(new RetryingCalls(operator));
+    Sequences all = state.sequences();
+    // Below version 5 a sequence is stopped at its end.
+    Stream<String> ended =
+        all.byName().values().stream()
+            .filter(
+                it ->
+                    state.formatVersion() < 5
+                        && !it.options().cycles()
+                        && all.counterOf(it).last() == it.options().end())
+            .map(Sequence::name)
+            .sorted();
+    return Stream.concat(all.inDoubt().stream(), ended).map(WARNING::formatted).toList();
   }
 }

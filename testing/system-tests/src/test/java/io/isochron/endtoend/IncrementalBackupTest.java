@@ -667,6 +667,36 @@ class IncrementalBackupTest extends OnCluster {
   }
 
   @Test
+  void aRestoredSequenceIsPastWhereLaterBackupsShowItToHaveGone(@TempDir Path folder)
+      throws Exception {
+    first.run(
+        "CREATE SEQUENCE leapt; CREATE SEQUENCE begun_anew",
+        "CREATE TABLE beside (x INTEGER) WITH (shards = 1)");
+    long whole = backUp(place(folder.resolve("place")));
+    long next = first.commit("INSERT INTO beside VALUES (1)");
+    backUp(place(folder.resolve("place")));
+    long far = 1L << 60;
+    first.run(
+        "INSERT INTO beside VALUES (2)",
+        "SELECT setval('leapt', %d)".formatted(far),
+        "ALTER SEQUENCE begun_anew RESTART " + far,
+        "SELECT nextval('begun_anew')");
+    backUp(place(folder.resolve("place")));
+    for (long wanted : List.of(whole, next)) {
+      restore(
+          folder,
+          "copy" + wanted,
+          "--from place --delta " + wanted,
+          wanted,
+          (_, copy) -> {
+            assertThat(copy.number("SELECT nextval('leapt')")).isGreaterThan(far);
+            assertThat(copy.number("SELECT nextval('begun_anew')")).isGreaterThan(far);
+          });
+    }
+    first.run("DROP SEQUENCE leapt, begun_anew", "DROP TABLE beside PURGE");
+  }
+
+  @Test
   void aRestoredSequenceIsPastItsRowsWhateverBecameOfItLater(@TempDir Path folder)
       throws Exception {
     List<String> tables = List.of("dropped", "restarted", "rewound");

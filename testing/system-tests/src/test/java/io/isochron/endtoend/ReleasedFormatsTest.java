@@ -55,6 +55,7 @@ class ReleasedFormatsTest {
             .allMatch(it -> it.endsWith("t"));
       }
       checkThatItsBackupGoesOn(cluster, format);
+      checkThatAStringWhichNothingHoldsIsRefused(cluster);
       checkThatItIsUpgradedOnlyNow(cluster, format);
       cluster.down();
       isochron(cluster, "cluster", "up");
@@ -96,6 +97,16 @@ class ReleasedFormatsTest {
           .containsExactly(
               "from version %d to %d"
                   .formatted(Math.max(format, Format.OLDEST_WRITTEN), Format.CURRENT));
+    }
+  }
+
+  private static void checkThatAStringWhichNothingHoldsIsRefused(LocalCluster cluster)
+      throws SQLException {
+    try (Client client = new Client(cluster.connection().connect(0))) {
+      client.refusal("0A000", "CREATE TABLE named (d TEXT DEFAULT 'shipments'::regclass)");
+      client.run(
+          "CREATE SEQUENCE drawn",
+          "CREATE TABLE named (d INT DEFAULT nextval('drawn'::regclass)) WITH (shards = 1)");
     }
   }
 

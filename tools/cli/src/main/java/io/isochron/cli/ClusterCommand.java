@@ -212,7 +212,7 @@ final class ClusterCommand {
     }
     System.out.println("recovered");
     try (Operator operator = new Operator(place.file())) {
-      StoppedSequences.stopBelowVersion5(operator).forEach(ClusterCommand::tell);
+
       StoppedSequences.warnings(operator).forEach(ClusterCommand::tell);
     }
   }

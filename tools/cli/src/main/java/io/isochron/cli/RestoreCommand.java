@@ -49,8 +49,7 @@ final class RestoreCommand implements Runnable {
       cluster.build(restore, config);
       try (Operator operator = new Operator(cluster.target.file(), ClusterCommand::tell)) {
         point.finish(operator, ClusterCommand::tell);
-        StoppedSequences.stopBelowVersion5(operator, point.baseTime())
-            .forEach(ClusterCommand::tell);
+
         restore.awaitCopies(operator, cluster.limit());
         StoppedSequences.warnings(operator).forEach(ClusterCommand::tell);
       }

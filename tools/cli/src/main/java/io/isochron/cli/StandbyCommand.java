@@ -373,9 +373,6 @@ final class StandbyCommand implements Runnable {
         // A start from a snapshot may have been cut off, and its rerun would clear this cluster.
         local.ifPresent(LocalCluster::markRestored);
         System.out.println("promoted at delta " + plan.carryOut());
-        if (!plan.losesNothing()) {
-          StoppedSequences.stopBelowVersion5(operator).forEach(ClusterCommand::tell);
-        }
       }
       reviewed.forget();
       local.ifPresent(it -> it.standbyWatcher().retire());

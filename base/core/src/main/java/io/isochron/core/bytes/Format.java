@@ -1,5 +1,6 @@
 package io.isochron.core.bytes;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -27,13 +28,20 @@ public final class Format {
     return WRITTEN.get();
   }
 
-  /** Refuses work that could lose data under the rules of an older version. */
+  /**
+   * Refuses work that could lose data or give a wrong answer under the rules of an older version.
+   */
   public static void requireVersion(int least, String work) {
     if (written() < least) {
-      throw SqlState.NOT_SUPPORTED.error(
-          "%s could lose changes while the cluster is at version %d; give every node this release, and run `isochron cluster upgrade`"
-              .formatted(work, written()));
+      throw refusal(written(), work);
     }
+  }
+
+  /** The error for such work. */
+  public static IsochronException refusal(int version, String work) {
+    return SqlState.NOT_SUPPORTED.error(
+        "%s is not safe while the cluster is at version %d; give every node this release, and run `isochron cluster upgrade`"
+            .formatted(work, version));
   }
 
   /** As {@link #requireKnown}, for a format that the cluster is known to have reached. */

@@ -2,6 +2,7 @@ package io.isochron.catalog.raft;
 
 import io.isochron.catalog.history.History;
 import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.LostNumbers;
 import io.isochron.catalog.machine.Machine;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.Replica;
@@ -11,6 +12,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +41,7 @@ final class InitialRaftStates {
             first.index(),
             Entry.untimed(new Request.Bootstrap(replica.clusterId(), nodes)).encode())
         .accepted();
-    return seed(first, members(nodes), replica);
+    return seed(first, members(nodes), replica.snapshot());
   }
 
   /** The first state of a restored cluster, in a replica on the disk that holds its history. */
@@ -52,7 +54,9 @@ final class InitialRaftStates {
                   .formatted(file));
         });
     return seed(
-        new Position(1, state.index()), members(List.copyOf(state.nodes().values())), replica);
+        new Position(1, state.index()),
+        members(List.copyOf(state.nodes().values())),
+        replica.snapshot());
   }
 
   /** The state after a recovery, from what it keeps. */
@@ -73,10 +77,19 @@ final class InitialRaftStates {
             force.confirmedDelta(),
             now.isAfter(force.orderedAt()) ? now : force.orderedAt(),
             random);
+    Duration lostTime = Duration.between(kept.state().stampedAt(), now);
     replica
         .apply(position.index(), Entry.untimed(recover).beginning(position.term()).encode())
         .accepted();
-    return seed(position, force.voters(), replica);
+    Replica.Image image = replica.snapshot();
+    CatalogState state = image.machine().state();
+    if (state.site().upstream() == null) {
+      state = state.withCounters(LostNumbers.unpaced(state, lostTime));
+    }
+    return seed(
+        position,
+        force.voters(),
+        new Replica.Image(new Machine.Image(state, image.machine().runs()), image.history()));
   }
 
   static Map<String, String> members(List<Node> nodes) {
@@ -87,11 +100,11 @@ final class InitialRaftStates {
     return members;
   }
 
-  private static RaftImage seed(Position position, Map<String, String> voters, Replica replica) {
+  private static RaftImage seed(
+      Position position, Map<String, String> voters, Replica.Image image) {
     return new RaftImage(
         position.term(),
-        new Snapshot(
-            position, new Voters(position.index(), voters, Map.of()), true, replica.snapshot()),
+        new Snapshot(position, new Voters(position.index(), voters, Map.of()), true, image),
         List.of());
   }
 }

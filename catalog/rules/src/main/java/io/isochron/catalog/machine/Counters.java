@@ -57,7 +57,7 @@ final class Counters {
   static void set(Draft draft, Command.SetCounter set) {
     Sequence sequence = set.sequence();
     Sequences.Counter old = counterOf(draft, sequence, set.write());
-    put(draft, sequence, old.at(set.value(), set.isCalled()));
+    put(draft, sequence, LostNumbers.setAhead(draft, sequence, set.value(), set.isCalled()));
     if (wentBack(sequence, old, draft.sequences.counterOf(sequence))) {
       // The event gives this a place in the stream, before which a restore needs the old counter.
       draft.recorder.add(

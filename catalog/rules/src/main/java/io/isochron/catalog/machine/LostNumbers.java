@@ -1,6 +1,5 @@
 package io.isochron.catalog.machine;
 
-import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Sequences;
@@ -10,9 +9,9 @@ import io.isochron.core.schema.DataType;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Bounds the numbers that the lost end of a log has given out, and moves sequences past them. See
@@ -86,8 +85,8 @@ public final class LostNumbers {
             left < WIDE
                 ? BURST + mostAtOnce(sequence) + Math.max(0, until - from) / MICROS_A_NUMBER
                 : whole;
-        isInDoubt |= lost > left / 2;
-        steps = isInDoubt ? 0 : lost;
+        steps = isInDoubt ? 0 : stepsPast(lost, left, sequence, old);
+        isInDoubt = steps == 0;
         // The burst is spent, so that a later restore of the same log passes this one's numbers.
         dueAt = isInDoubt ? 0 : until + BURST * MICROS_A_NUMBER;
       }
@@ -98,20 +97,49 @@ public final class LostNumbers {
   }
 
   /**
-   * What a skip has left undone below version 5, where nothing is paced and nothing can be in
-   * doubt. Each sequence goes past all that a gateway could have taken in the lost time, or else to
-   * its end.
+   * How far a sequence goes for so many numbers that may be lost, or 0 if it must stop. Time alone
+   * soon allows for all of its rest. One that has used less than half of that in its whole life,
+   * and can spare a burst, then skips this half.
    */
-  public static List<Command.SetCounter> unpaced(CatalogState state, Duration lostTime) {
-    List<Command.SetCounter> moves = new ArrayList<>();
+  private static long stepsPast(
+      long lost, long left, Sequence sequence, Sequences.Counter counter) {
+    Sequence.Options options = sequence.options();
+    long half = left / 2;
+    boolean hasRoom =
+        half >= BURST + mostAtOnce(sequence)
+            && half > options.stepsBetween(options.start(), counter.last());
+    return lost <= half ? lost : hasRoom ? half : 0;
+  }
+
+  /** A counter that is set ahead by no more than its burst pays for that, so a skip covers it. */
+  static Sequences.Counter setAhead(Draft draft, Sequence sequence, long number, boolean isGiven) {
+    Sequences.Counter old = draft.sequences.counterOf(sequence);
+    long now = micros(draft.stamp);
+    long steps = Math.min(sequence.options().stepsBetween(old.last(), number), WIDE);
+    long dueAt = Math.max(old.dueAt(), now) + steps * MICROS_A_NUMBER;
+    boolean pays = steps > 0 && dueAt <= now + BURST * MICROS_A_NUMBER;
+    return old.at(number, isGiven).paced(pays ? dueAt : old.dueAt());
+  }
+
+  /**
+   * The counters that a skip leaves too low below version 5, where nothing is paced and nothing can
+   * be in doubt. Each goes past all that a gateway could have taken in the lost time, or else to
+   * its end. They must be set before the cluster takes writes.
+   */
+  public static Map<Integer, Sequences.Counter> unpaced(CatalogState state, Duration lostTime) {
+    Map<Integer, Sequences.Counter> moves = new TreeMap<>();
+    if (state.formatVersion() >= 5) {
+      return moves;
+    }
     for (Sequence sequence : state.sequences().byName().values()) {
       Sequence.Options options = sequence.options();
       Sequences.Counter counter = state.sequences().counterOf(sequence);
       long left = left(state.tables().values(), sequence, counter);
       long lost = mostAtOnce(sequence) + SKIPPED_A_MICROSECOND * 1000 * lostTime.abs().toMillis();
       if (!options.cycles() && left > 0 && lost > left / PARTS_OF_THE_REST) {
-        long to = lost > left / 2 ? options.end() : counter.last() + lost * options.increment();
-        moves.add(new Command.SetCounter(sequence, 0, to, true));
+        long steps = stepsPast(lost, left, sequence, counter);
+        long to = steps == 0 ? options.end() : counter.last() + steps * options.increment();
+        moves.put(sequence.counter(), counter.at(to, true));
       }
     }
     return moves;

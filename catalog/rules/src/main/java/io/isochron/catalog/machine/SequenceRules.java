@@ -47,7 +47,7 @@ final class SequenceRules {
     }
     int counter = old.counter();
     if (alter.restart() != null) {
-      counter = Counters.create(draft, draft.sequences.counterOf(old).at(at, false));
+      counter = Counters.create(draft, LostNumbers.setAhead(draft, old, at, false));
     } else if (!options.equals(old.options())) {
       counter = Counters.create(draft, draft.sequences.counterOf(old));
     }

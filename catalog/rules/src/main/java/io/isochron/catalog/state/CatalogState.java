@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -198,6 +199,42 @@ public record CatalogState(
         sessions,
         doubts,
         sequences,
+        types,
+        lastFence,
+        consumers,
+        lastIds,
+        formerViews);
+  }
+
+  /** For a state from which a cluster is about to start. */
+  public CatalogState withCounters(Map<Integer, Sequences.Counter> moved) {
+    Map<Integer, Sequences.Counter> counters = new TreeMap<>(sequences.counters());
+    counters.putAll(moved);
+    return new CatalogState(
+        index,
+        clusterId,
+        formatVersion,
+        lastDelta,
+        stampedAt,
+        nodes,
+        tables,
+        tableIds,
+        writes,
+        stages,
+        recoveries,
+        tags,
+        views,
+        access,
+        decidedAt,
+        coldClaims,
+        backlog,
+        audit,
+        lineage,
+        comments,
+        site,
+        sessions,
+        clocks,
+        sequences.withCounters(counters),
         types,
         lastFence,
         consumers,

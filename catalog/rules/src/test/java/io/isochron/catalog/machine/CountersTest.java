@@ -17,9 +17,11 @@ import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CountersTest {
-  private final Script script = new Script();
+  private Script script = new Script();
 
   private Sequence create(DataType type, long max) {
     Sequence.Options options = new Sequence.Options(type, 1, 1, 1, max, 1, false);
@@ -115,22 +117,43 @@ class CountersTest {
   }
 
   @Test
-  void aSerialStopsOnceItCouldHaveLostHalfOfItsNumbers() {
-    var _ = create(DataType.INTEGER, Integer.MAX_VALUE);
-    assertThat(restoredAfter(3600).sequences().inDoubt()).isEmpty();
+  void afterAnyTimeASerialSkipsHalfOfItsRestUnlessItHasUsedAsMuch() {
+    Sequence sequence = create(DataType.INTEGER, Integer.MAX_VALUE);
+    Sequences restored = restoredAfter(30 * 86_400).sequences();
+    assertThat(restored.inDoubt()).isEmpty();
+    assertThat(restored.counterOf(sequence).last()).isEqualTo(1L << 30);
+    script.submit(new Command.SetCounter(sequence, 0, 800_000_000, true));
+    assertThat(restoredAfter(600).sequences().inDoubt()).isEmpty();
     assertThat(restoredAfter(7200).sequences().inDoubt()).containsExactly("s");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSkipCoversALostSetvalOrRestartWithinTheBurst(boolean restarts) {
+    Sequence made = create(DataType.INTEGER, Integer.MAX_VALUE);
+    long skipped = restoredAfter(11).sequences().counterOf(made).last();
+    script.submit(
+        restarts
+            ? new Command.As(
+                "ada", new Command.AlterSequence(made, "s", made.options(), null, 90_000_000L))
+            : new Command.SetCounter(made, 0, 90_000_000, true));
+    assertThat(drain(script.state().sequences().byName().get("s"), 10))
+        .isBetween(100_000_000L, skipped - 1);
+  }
+
   @Test
-  void anUnpacedSerialGoesPastWhatAGatewayCouldTakeOrElseToItsEnd() {
-    var _ = create(DataType.INTEGER, Integer.MAX_VALUE);
+  void anUnpacedSequenceGoesPastWhatAGatewayCouldTakeOrElseToItsEnd() {
+    script = new Script(4);
+    Sequence sequence = create(DataType.INTEGER, Integer.MAX_VALUE);
     IntFunction<List<Long>> after =
         seconds ->
-            LostNumbers.unpaced(script.state(), Duration.ofSeconds(seconds)).stream()
-                .map(Command.SetCounter::value)
+            LostNumbers.unpaced(script.state(), Duration.ofSeconds(seconds)).values().stream()
+                .map(Sequences.Counter::last)
                 .toList();
     assertThat(after.apply(5)).isEmpty();
     assertThat(after.apply(30)).containsExactly(481_000_001L);
+    assertThat(after.apply(90)).containsExactly(1L << 30);
+    script.submit(new Command.SetCounter(sequence, 0, 800_000_000, true));
     assertThat(after.apply(90)).containsExactly((long) Integer.MAX_VALUE);
   }
 

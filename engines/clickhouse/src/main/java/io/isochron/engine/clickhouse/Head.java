@@ -8,7 +8,6 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
-import io.isochron.core.bytes.Format;
 import io.isochron.engine.server.Layout;
 import io.isochron.engine.server.Mark;
 import java.security.SecureRandom;
@@ -40,7 +39,7 @@ record Head(
     Layout layout) {
   private static final String KIND = "CHLA";
   private static final int UNFINISHED = 1;
-  private static final int SIGNED = 2;
+
   private static final SecureRandom IDS = new SecureRandom();
 
   static Head origin(Layout layout) {
@@ -53,11 +52,10 @@ record Head(
     return new Head(next, mark, purged, attempt, unfinished, bytes + added, signature, layout);
   }
 
-  /** Before format 5 a head has no room for a signature. */
   Head applied(long delta, String token) {
-    String signed = Format.written() >= 5 ? token : "";
+
     return new Head(
-        id, new Mark(delta, mark.floor()), purged, attempt, false, bytes, signed, layout);
+        id, new Mark(delta, mark.floor()), purged, attempt, false, bytes, token, layout);
   }
 
   Head applying() {
@@ -96,12 +94,9 @@ record Head(
     out.writeLong(mark.floor());
     out.writeLong(purged);
     out.writeInt(attempt);
-    out.writeByte((unfinished ? UNFINISHED : 0) | (signature.isEmpty() ? 0 : SIGNED));
+    out.writeByte(unfinished ? UNFINISHED : 0);
     out.writeLong(bytes);
-    if (!signature.isEmpty()) {
-      out.writeString(signature);
-    }
-    out.write(layout.encode(KIND));
+    out.write(layout.encode(KIND, signature));
     return out.toArray();
   }
 
@@ -111,14 +106,17 @@ record Head(
     long purged = in.readLong();
     int attempt = in.readInt();
     int flags = in.readByte();
+    long bytes = in.readLong();
+    Layout.Noted stored =
+        Layout.decodeNoted(KIND, Arrays.copyOfRange(rest, in.position(), rest.length));
     return new Head(
         id,
         mark,
         purged,
         attempt,
         (flags & UNFINISHED) != 0,
-        in.readLong(),
-        (flags & SIGNED) != 0 ? in.readString() : "",
-        Layout.decode(KIND, Arrays.copyOfRange(rest, in.position(), rest.length)));
+        bytes,
+        stored.note(),
+        stored.layout());
   }
 }

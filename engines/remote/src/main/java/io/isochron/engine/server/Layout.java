@@ -163,8 +163,20 @@ public record Layout(List<Field> keys, List<Field> values, int[] restIds) {
 
   /** A kind of four letters, the format and itself, after a checksum of those. */
   public byte[] encode(String kind) {
+    return encode(kind, "");
+  }
+
+  /** A layout, and a text that follows it under its checksum. Earlier releases pass over that. */
+  public record Noted(Layout layout, String note) {}
+
+  public byte[] encode(String kind, String note) {
     int format = Format.written();
-    byte[] body = Codec.of(Stored.class).inFormat(format).encode(new Stored(kind, format, this));
+    ByteSink stored = new ByteSink();
+    stored.write(Codec.of(Stored.class).inFormat(format).encode(new Stored(kind, format, this)));
+    if (!note.isEmpty()) {
+      stored.writeString(note);
+    }
+    byte[] body = stored.toArray();
     ByteSink out = new ByteSink();
     out.writeLong(Hash.of(body));
     out.write(body);
@@ -172,6 +184,10 @@ public record Layout(List<Field> keys, List<Field> values, int[] restIds) {
   }
 
   public static Layout decode(String kind, byte[] bytes) {
+    return decodeNoted(kind, bytes).layout();
+  }
+
+  public static Noted decodeNoted(String kind, byte[] bytes) {
     ByteSource in = new ByteSource(bytes);
     if (bytes.length < Long.BYTES
         || in.readLong() != Hash.of(bytes, in.position(), in.remaining())
@@ -179,6 +195,7 @@ public record Layout(List<Field> keys, List<Field> values, int[] restIds) {
       throw SqlState.DAMAGED.error("its server holds a damaged list of columns");
     }
     in.inFormat(Format.requireKnown((int) in.readSigned(), "its server's list of columns"));
-    return Codec.of(Layout.class).read(in);
+    Layout layout = Codec.of(Layout.class).read(in);
+    return new Noted(layout, in.remaining() > 0 ? in.readString() : "");
   }
 }

@@ -11,7 +11,9 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.core.batch.Batch;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
@@ -26,11 +28,13 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -257,6 +261,18 @@ public final class Writes {
     return new Fills(peers, hedging, runningFills);
   }
 
+  /** Version 3 shows a commit before it is in a second zone. A standby's can be had again. */
+  private static void requireSecondZone(CatalogState state) {
+    if (state.formatVersion() < 4 && state.site().takesWrites()) {
+      LogZones zones = LogZones.of(state);
+      Set<String> voters = zones.members().stream().map(Node::name).collect(Collectors.toSet());
+      if (zones.mayCommitInOne(new ProbeReply.Electorate(0, voters, Set.of()))) {
+        throw Format.refusal(
+            state.formatVersion(), "a commit, with most of the catalog's members in one zone,");
+      }
+    }
+  }
+
   /**
    * Commits changes to some tables, and returns the delta. It waits while the catalog would refuse
    * them for its backlog or for want of a second zone, and makes the command anew if a sealer has
@@ -264,6 +280,7 @@ public final class Writes {
    */
   long commit(Collection<Integer> tables, Function<Deadline, Command> command, Duration maxWait) {
     Catalog catalog = peers.catalog();
+    requireSecondZone(catalog.state());
     Deadline deadline = peers.scheduler().deadline(maxWait);
     BooleanSupplier isWelcome =
         () ->

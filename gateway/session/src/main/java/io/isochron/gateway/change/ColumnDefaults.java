@@ -153,7 +153,8 @@ final class ColumnDefaults {
       }
       ConstraintChange.SetDefault defined = define(held.session(), held.state(), column, given);
       if (given instanceof DefaultDefinition.Expression(Source source)) {
-        ViewStrings.requireNamed(source.text(), held.state(), held.session());
+        ViewStrings.requireNamed(
+            source.text(), ViewStrings.Holder.DEFAULT, held.state(), held.session());
       }
       held.change(defined);
     } else if (!column.notNull()) {

@@ -297,7 +297,7 @@ final class ConstraintDefinitions {
             held.schema(),
             session.settings().zone(),
             session.searchPath().types(held.state()));
-    ViewStrings.requireNamed(source.text(), held.state(), session);
+    ViewStrings.requireNamed(source.text(), ViewStrings.Holder.CHECK, held.state(), session);
     return NamingStrings.qualified(session, held.state(), written);
   }
 

@@ -120,7 +120,8 @@ public final class ViewDefinitions {
                 types.add(relation.name());
               }
             });
-    ViewStrings.requireNamed(statement.query().source().text(), snapshot.state(), session);
+    ViewStrings.requireNamed(
+        statement.query().source().text(), ViewStrings.Holder.VIEW, snapshot.state(), session);
     Map<String, Integer> sequences = sequencesRead(query, snapshot.state());
     ViewStrings.note(
         statement.query().source().text(),

@@ -3,11 +3,14 @@ package io.isochron.gateway.read;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.UserType;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.pgvalues.PgTypes;
 import io.isochron.sql.statement.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,7 @@ record CatalogTypes(CatalogObjects objects) {
 
   /** The rows of {@link CatalogTable#LABELS}. */
   Stream<List<@Nullable Object>> labels() {
+    requireApart(enums().map(UserType::type).toList());
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (DataType type : enums().map(UserType::type).toList()) {
       for (int i = 0; i < type.labels().size(); i++) {
@@ -72,10 +76,27 @@ record CatalogTypes(CatalogObjects objects) {
     return Optional.ofNullable(PgTypes.fromOid((int) oid, (int) modifier))
         .or(
             () ->
-                enums()
-                    .flatMap(it -> Stream.of(it.type(), it.type().array()))
-                    .filter(it -> PgTypes.oid(it) == oid)
+                requireApart(
+                        enums()
+                            .flatMap(it -> Stream.of(it.type(), it.type().array()))
+                            .filter(it -> PgTypes.oid(it) == oid)
+                            .toList())
+                    .stream()
                     .findAny());
+  }
+
+  /** Format 3 could give two enums one id, and with it one oid. */
+  static List<DataType> requireApart(List<DataType> types) {
+    Map<Integer, DataType> byOid = new HashMap<>();
+    for (DataType type : types) {
+      DataType twin = byOid.put(PgTypes.oid(type), type);
+      if (twin != null) {
+        throw SqlState.NOT_SUPPORTED.error(
+            "the types %s and %s have one oid, which an earlier release gave them; they get their own soon after `isochron cluster upgrade`"
+                .formatted(twin, type));
+      }
+    }
+    return types;
   }
 
   Optional<String> sqlName(long oid, long modifier) {

@@ -26,6 +26,13 @@ import java.util.function.Predicate;
 
 /** The strings in a view's query that name relations, such as the argument of {@code nextval}. */
 public final class ViewStrings {
+  /** The kinds of definition that may have such strings. */
+  public enum Holder {
+    DEFAULT,
+    CHECK,
+    VIEW
+  }
+
   private ViewStrings() {}
 
   /**
@@ -67,15 +74,24 @@ public final class ViewStrings {
   /**
    * Refuses a new definition with a string that names nothing, or no sequence where it must. A dump
    * turns this off, since it may have a definition ahead of what its strings name. What they do
-   * name is held for the definition.
+   * name is held for the definition. Below version 5 it cannot be, so it must be kept by its id.
    */
-  public static void requireNamed(String text, CatalogState state, SessionState session) {
+  public static void requireNamed(
+      String text, Holder holder, CatalogState state, SessionState session) {
     if (!RelationStrings.mayBeIn(text)) {
       return;
     }
     RelationStrings strings = RelationStrings.in(text);
     for (Token string : strings.all()) {
-      find(string.text(), state, session.searchPath()).ifPresent(session.definitions()::uses);
+      Optional<String> stored = find(string.text(), state, session.searchPath());
+      stored.ifPresent(session.definitions()::uses);
+      if (state.formatVersion() < 5
+          && stored.isPresent()
+          && !isKeptById(string, stored.get(), strings, holder, state)) {
+        throw Format.refusal(
+            state.formatVersion(),
+            "the regclass string '%s' in a definition".formatted(string.text()));
+      }
     }
     if (!session.settings().get(Setting.CHECK_FUNCTION_BODIES).equals("on")) {
       return;
@@ -161,5 +177,16 @@ public final class ViewStrings {
     } catch (IsochronException _) {
       return Optional.empty();
     }
+  }
+
+  private static boolean isKeptById(
+      Token string, String stored, RelationStrings strings, Holder holder, CatalogState state) {
+    return switch (holder) {
+      case DEFAULT -> strings.ofDefault().contains(string);
+      case CHECK -> false;
+      case VIEW ->
+          state.table(stored, state.lastDelta()).isPresent()
+              || state.formatVersion() >= 4 && state.sequences().byName().containsKey(stored);
+    };
   }
 }

@@ -30,8 +30,7 @@ public final class Functions {
       Set.of("like", "ilike", "~", "~*", "!~", "!~*", "octet_length");
 
   /** These take a value of any type by its text. */
-  private static final Set<String> PRINT =
-      Set.of("concat", "concat_ws", "format", "array_to_string");
+  private static final Set<String> PRINT = Set.of("concat", "concat_ws", "array_to_string");
 
   static {
     IntegerFunctions.addTo(OVERLOADS);

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.backup.Backup;
+import io.isochron.backup.StoppedSequences;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.SiteCommand;
 import io.isochron.catalog.SiteCommand.Promote;
+import io.isochron.catalog.machine.LostNumbers;
 import io.isochron.catalog.machine.Sites;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.StreamPosition;
@@ -257,9 +260,14 @@ public final class Promotion {
 
   private void promote() {
     Scheduler scheduler = standby.scheduler();
+    CatalogState state = Backup.latestState(standby);
+    if (!losesNothing() || upstream.recovered()) {
+      Duration lostTime = Duration.between(upstream.completeUntil(), scheduler.now());
+      StoppedSequences.move(standby, state, LostNumbers.unpaced(state, lostTime));
+    }
     long next =
         Sites.failoverNumber(
-            Backup.latestState(standby),
+            state,
             Math.max(upstream.latestDelta(), primary == null ? 0 : primary.head().delta()),
             scheduler.now(),
             scheduler.random());
