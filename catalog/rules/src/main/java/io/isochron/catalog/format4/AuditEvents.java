@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
-import io.isochron.catalog.EngineList;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;

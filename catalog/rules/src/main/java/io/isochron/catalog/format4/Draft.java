@@ -2,8 +2,6 @@ package io.isochron.catalog.format4;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.isochron.catalog.FailureDomains;
-import io.isochron.catalog.LogZones;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Labels;
 import io.isochron.catalog.machine.Outcome;

@@ -1,6 +1,5 @@
 package io.isochron.catalog.format4;
 
-import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.machine.Labels;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;

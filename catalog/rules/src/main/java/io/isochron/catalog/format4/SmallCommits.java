@@ -1,7 +1,6 @@
 package io.isochron.catalog.format4;
 
 import io.isochron.catalog.Command;
-import io.isochron.catalog.LogZones;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Manifest;

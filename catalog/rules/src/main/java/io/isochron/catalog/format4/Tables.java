@@ -1,10 +1,6 @@
 package io.isochron.catalog.format4;
 
 import io.isochron.catalog.Command;
-import io.isochron.catalog.FailureDomains;
-import io.isochron.catalog.Loads;
-import io.isochron.catalog.Placement;
-import io.isochron.catalog.Separation;
 import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
