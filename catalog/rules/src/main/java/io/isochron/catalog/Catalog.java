@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -83,14 +82,6 @@ public interface Catalog {
   /** What {@link #freshForReads} would give, if that takes no message and no wait; else null. */
   default @Nullable CatalogState freshNow() {
     return null;
-  }
-
-  /**
-   * The latest delta, if it can be proven as by {@link #freshNow} that a table reads the same there
-   * as in an earlier state. {@link #state} may not have that delta yet.
-   */
-  default OptionalLong latestDeltaIfUnchanged(int table, CatalogState since) {
-    return OptionalLong.empty();
   }
 
   /** What a state is proven to be good for. Each includes those before it. */

@@ -9,6 +9,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.ProbeReply;
+import io.isochron.catalog.wire.RecentChanges;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.SharedWords;
 import io.isochron.core.schema.Column;
@@ -17,6 +18,7 @@ import io.isochron.core.schema.Schema;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -78,15 +80,15 @@ class BeaconTest {
       long delta =
           catalog.submit(new Command.CommitRows(write, rows, null), members.deadline()).delta();
       Beacon.View beacon = beaconOf(members, members.leaderAmong(THREE));
-      assertThat(beacon.lastDeltaIfUnchanged(beacon.readIndex(), 1, before)).hasValue(delta);
-      assertThat(beacon.lastDeltaIfUnchanged(beacon.readIndex(), 2, before)).isEmpty();
-      assertThat(beacon.lastDeltaIfUnchanged(before, 1, before))
+      assertThat(lastDeltaIfUnchanged(beacon, beacon.readIndex(), 1, before)).hasValue(delta);
+      assertThat(lastDeltaIfUnchanged(beacon, beacon.readIndex(), 2, before)).isEmpty();
+      assertThat(lastDeltaIfUnchanged(beacon, before, 1, before))
           .as("a look across a change")
           .isEmpty();
 
       create(members, catalog, "defined");
       beacon = beaconOf(members, members.leaderAmong(THREE));
-      assertThat(beacon.lastDeltaIfUnchanged(beacon.readIndex(), 1, before)).isEmpty();
+      assertThat(lastDeltaIfUnchanged(beacon, beacon.readIndex(), 1, before)).isEmpty();
     }
   }
 
@@ -127,5 +129,11 @@ class BeaconTest {
       members.stop(others.getFirst());
       assertThat(voters.getFirst().knowsNoTermAfter(Long.MAX_VALUE)).isFalse();
     }
+  }
+
+  private static OptionalLong lastDeltaIfUnchanged(
+      Beacon.View beacon, long readIndex, int table, long stateIndex) {
+    RecentChanges changes = beacon.changesAfter(stateIndex, readIndex);
+    return changes.mayConcern(table) ? OptionalLong.empty() : OptionalLong.of(changes.lastDelta());
   }
 }

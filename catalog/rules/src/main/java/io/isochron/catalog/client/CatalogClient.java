@@ -36,7 +36,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -307,11 +306,6 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   @Override
   public @Nullable CatalogState freshNow() {
     return freshReads.freshNow();
-  }
-
-  @Override
-  public OptionalLong latestDeltaIfUnchanged(int table, CatalogState since) {
-    return probe.latestDeltaIfUnchanged(table, since.index());
   }
 
   @Override

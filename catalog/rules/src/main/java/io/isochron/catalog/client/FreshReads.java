@@ -127,18 +127,25 @@ final class FreshReads {
   }
 
   CompletableFuture<Latest> freshForTable(int table, Duration limit) {
+    CatalogState known = follower.state();
+    RecentChanges atHand = freshness.changesNow(known.index());
+    if (!atHand.mayConcern(table)) {
+      return CompletableFuture.completedFuture(latest(known, atHand));
+    }
     Group group = await(forReads.own.get(), limit);
     CompletableFuture<Latest> latest = group.fresh.thenApply(Latest::of);
     var _ =
         group.unheard.thenAccept(
             changes -> {
               if (!changes.mayConcern(table)) {
-                CatalogState state = follower.state();
-                latest.complete(
-                    new Latest(state, Math.max(state.lastDelta(), changes.lastDelta())));
+                latest.complete(latest(follower.state(), changes));
               }
             });
     return latest;
+  }
+
+  private static Latest latest(CatalogState state, RecentChanges changes) {
+    return new Latest(state, Math.max(state.lastDelta(), changes.lastDelta()));
   }
 
   @Nullable CatalogState freshNow() {

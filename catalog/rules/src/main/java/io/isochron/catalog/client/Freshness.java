@@ -46,4 +46,9 @@ interface Freshness {
   default long readIndexNow() {
     return UNKNOWN;
   }
+
+  /** What such a proof says has changed since a state. */
+  default RecentChanges changesNow(long stateIndex) {
+    return RecentChanges.ANY;
+  }
 }

@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The nodes that read far members' beacons for this one. A look at a memory node can share a
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * known. Thread-safe.
  */
 final class Lookouts {
+  private static final Logger LOG = LoggerFactory.getLogger(Lookouts.class);
+
   /** A node, and the run of a member that may be on its machine. */
   static final class Lookout {
     final Contact contact;
@@ -74,7 +78,15 @@ final class Lookouts {
           Lookout lookout = known(witness, node.address());
           beside.add(lookout);
           if (!lookout.sees && lookout.contact.mayBeAsked()) {
-            look(lookout, witness, Long.MAX_VALUE, _ -> {});
+            look(
+                lookout,
+                witness,
+                Long.MAX_VALUE,
+                _ -> {
+                  if (lookout.sees) {
+                    LOG.info("{} reads the beacon of {} for this node", node.name(), member.name());
+                  }
+                });
           }
         }
       }

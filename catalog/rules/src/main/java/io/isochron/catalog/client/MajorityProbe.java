@@ -9,6 +9,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.ProbeReply;
+import io.isochron.catalog.wire.RecentChanges;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MedianLatency;
 import io.isochron.core.run.Scheduler;
@@ -17,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -166,12 +166,12 @@ final class MajorityProbe implements Freshness {
     return readIndex;
   }
 
-  /** As {@link io.isochron.catalog.Catalog#latestDeltaIfUnchanged}. */
-  OptionalLong latestDeltaIfUnchanged(int table, long stateIndex) {
+  @Override
+  public RecentChanges changesNow(long stateIndex) {
     Nearby near = nearby;
     return near == null || clock.nanoTime() - near.since >= BEACONS_SERVE_NANOS
-        ? OptionalLong.empty()
-        : near.quorum.leader().lastDeltaIfUnchanged(near.quorum.readIndex(), table, stateIndex);
+        ? RecentChanges.ANY
+        : near.quorum.leader().changesAfter(stateIndex, near.quorum.readIndex());
   }
 
   private long lateBefore(long now) {

@@ -4,7 +4,6 @@ import io.isochron.core.run.MemoryFile;
 import io.isochron.core.run.RisingWords;
 import io.isochron.core.run.SharedWords;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,18 +109,6 @@ public final class Beacon implements AutoCloseable {
       return words.get(CHANGE_INDEX) == readIndex
           ? new RecentChanges(delta, tables)
           : RecentChanges.ANY;
-    }
-
-    /**
-     * The last delta at a {@link #readIndex} just read, if a table reads the same there as in an
-     * earlier state.
-     */
-    public OptionalLong lastDeltaIfUnchanged(long readIndex, int table, long stateIndex) {
-      long delta = words.get(LAST_DELTA);
-      long changed = Math.max(words.get(ALL_CHANGED), words.get(wordOf(table)));
-      return changed <= stateIndex && words.get(CHANGE_INDEX) == readIndex
-          ? OptionalLong.of(delta)
-          : OptionalLong.empty();
     }
   }
 

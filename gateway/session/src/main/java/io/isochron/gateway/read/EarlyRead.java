@@ -71,7 +71,7 @@ abstract class EarlyRead<T> {
     if (atHand == null && !hasOpenWrite()) {
       atHand = session.cluster().catalog().freshNow();
     }
-    CompletableFuture<Optional<Found<T>>> found = atHand == null ? aheadOfTheFeed() : at(atHand);
+    CompletableFuture<Optional<Found<T>>> found = atHand == null ? guessAndProve() : at(atHand);
     return found.isDone() ? found : session.cancellation().race(found);
   }
 
@@ -80,25 +80,6 @@ abstract class EarlyRead<T> {
     return table == null
         ? completedFuture(Optional.empty())
         : found(Latest.of(state), lookUp(table, tableDelta(state)));
-  }
-
-  /** Commits to other tables give the statement its delta, but need not have been heard of. */
-  private CompletableFuture<Optional<Found<T>>> aheadOfTheFeed() {
-    if (hasOpenWrite() || fixedDelta != null || session.transaction().isExplicit()) {
-      return guessAndProve();
-    }
-    CatalogState known = session.cluster().catalog().state();
-    OptionalLong latest = session.cluster().catalog().latestDeltaIfUnchanged(planned.id(), known);
-    Table table = latest.isEmpty() ? null : tableIn(known);
-    return table == null
-        ? guessAndProve()
-        : lookUp(table, tableDelta(known))
-            .thenApply(rows -> Optional.of(new Found<>(latest.getAsLong(), rows)))
-            .exceptionallyCompose(
-                failure ->
-                    Peers.is(SqlState.HISTORY_GONE, failure)
-                        ? guessAndProve()
-                        : CompletableFuture.failedFuture(failure));
   }
 
   private boolean hasOpenWrite() {
@@ -160,7 +141,16 @@ abstract class EarlyRead<T> {
 
   private CompletableFuture<Optional<Found<T>>> found(Latest latest, CompletableFuture<T> rows) {
     long delta = fixedDelta == null ? latest.delta() : fixedDelta;
-    return rows.thenApply(stored -> Optional.of(new Found<>(delta, stored)));
+    CompletableFuture<Optional<Found<T>>> found =
+        rows.thenApply(stored -> Optional.of(new Found<>(delta, stored)));
+    // Ahead of the feed it reads at an older delta than its own, which a truncation can overtake.
+    return latest.delta() == latest.state().lastDelta()
+        ? found
+        : found.exceptionallyCompose(
+            failure ->
+                Peers.is(SqlState.HISTORY_GONE, failure)
+                    ? completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private long statementDelta(CatalogState state) {
