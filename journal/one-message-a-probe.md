@@ -17,7 +17,7 @@ Messages for one probe with three members, requests and replies together. They a
 | **Any near beacon answers** | **2** | **2** | 4 | 1 beside a member |
 | Votes travel with lookups | 2, or 0 on a miss | 2, or 0 on a miss | 2 or 4 | 0 |
 
-The last was not built. It needs a memory node beside a member, saves most only when the cache misses, and adds a field to every lookup.
+The last was [built later](votes-with-lookups.md). It needs a memory node beside a member, saves most only when the cache misses, and adds a field to every lookup.
 
 ## The choice
 

@@ -58,3 +58,19 @@ link outward also narrows the way in, which may explain the rest. One-way delays
 Every echo of a gateway that waits for its cores is late, so it held its clients back although that made no lookup quicker. It now tolerates three times the mean lateness of its own timer, if that is
 more than the usual wait. In the model, with timers and echoes each up to 60 ms late, its intake took 1.2 times what the link needs, against 10.8, and the queue's p95 was 119 ms.
 That was not tried on real machines. A starved receiver is still taken for a full link.
+
+## A queue in bytes
+
+40 ms was chosen for links of 35 to 245 MB/s. What keeps a link busy is a message from each sender in its queue, so the tolerated wait is now that many bytes at the rate of the last 0.1 s (`Tolerance`).
+A gateway that holds back too much measures a lower rate and tolerates more, so it cannot starve itself. In the model, with one write and round trips of 0.2 to 0.7 ms:
+
+| Links, MB/s | Chunks' wait, ms: before, after | COPY's wait, ms | Time, at worst |
+| --: | --- | --- | --: |
+| 35 | 56, 56 | 60, 65 | 1.00 |
+| 120 | 54, 32 | 40, 14 | 1.01 |
+| 300 | 34, 14 | 38, 5 | 1.00 |
+| 1,200 | 26, 3 | 14, 1 | 1.01 |
+| 3,000 | 11, 1 | 5, 1 | 1.02 |
+
+At first COPY took 1.24 times as long on the fast links, since its window opened only with the echo of each 4 ms tick. Echoes now follow each other while clients are held back. On slow links
+that lengthened the queue to 87 ms, so it is done only where the tolerated wait is under two ticks. None of this was timed on real links.

@@ -47,13 +47,9 @@ class LookoutsTest {
 
   /** Waits until a proof's only messages go to the memory nodes beside these members. */
   private static void awaitAsking(Members members, Catalog reader, String... asked) {
-    awaitAsking(members, reader, Stream.of(asked).map(LookoutsTest::beside).toList());
-  }
-
-  private static void awaitAsking(Members members, Catalog reader, List<String> asked) {
-    List<String> addresses = asked.stream().map(members::address).toList();
+    List<String> addresses = Stream.of(asked).map(it -> members.address(beside(it))).toList();
     members.await(
-        "a proof asks only " + asked,
+        "a proof asks only beside " + List.of(asked),
         () -> {
           members.probedBy(READER);
           latest(reader);
@@ -113,16 +109,6 @@ class LookoutsTest {
         members.lookUpAt(beside(follower));
         awaitAsking(members, reader, leader, follower);
       }
-    }
-  }
-
-  @Test
-  void withNoLookupToTravelWithAProofAsksTheGatewayBesideTheLeader() {
-    try (Members members = formed()) {
-      String leader = members.leaderAmong(THREE);
-      Catalog reader = members.joinBeside(READER, without(THREE, leader).getFirst());
-      members.joinBeside("gateway-2", leader);
-      awaitAsking(members, reader, List.of("gateway-2"));
     }
   }
 

@@ -20,14 +20,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The nodes that read far members' beacons for this one. A look at a memory node can share a
- * lookup's packet, and a gateway's loop is often awake anyway. Only time depends on which are
- * known. Thread-safe.
+ * The memory nodes that read far members' beacons for this node. Lookups wake them anyway, and a
+ * look can share a lookup's packet. Only time depends on which are known. Thread-safe.
  */
 final class Lookouts {
   private static final Logger LOG = LoggerFactory.getLogger(Lookouts.class);
 
-  /** A node, and the run of a member that may be on its machine. */
+  /** A memory node, and the run of a member that may be on its machine. */
   static final class Lookout {
     final Contact contact;
     private final MemoryFile.Name beacon;
@@ -60,12 +59,6 @@ final class Lookouts {
 
   /** Finds those beside these witnesses. No read waits while a new one is tried. */
   void survey(List<Beacons.Witness> witnesses, Map<String, Node> nodes) {
-    List<Node> serving = nodes.values().stream().filter(Node::servesPointReads).toList();
-    List<Node> gateways = serving.stream().filter(it -> !it.isEngine()).toList();
-    // Where so many ask that they are paced, they would crowd out a gateway's own clients.
-    List<Node> able =
-        new ArrayList<>(FreshReads.leastGapNanos(gateways.size()) == 0 ? gateways : List.of());
-    serving.stream().filter(Node::isEngine).forEach(able::add);
     Map<String, List<Lookout>> found = new HashMap<>();
     for (Beacons.Witness witness : witnesses) {
       Node member = nodes.get(witness.member());
@@ -73,8 +66,8 @@ final class Lookouts {
         continue;
       }
       List<Lookout> beside = new ArrayList<>();
-      for (Node node : able) {
-        if (node.up() && areNear(node, member)) {
+      for (Node node : nodes.values()) {
+        if (node.up() && node.isEngine() && node.servesPointReads() && areNear(node, member)) {
           Lookout lookout = known(witness, node.address());
           beside.add(lookout);
           if (!lookout.sees && lookout.contact.mayBeAsked()) {
