@@ -17,10 +17,13 @@ import java.sql.Statement;
 import java.sql.Types;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +92,32 @@ class DriverTest extends ServerTest {
       }
     }
     backend.closed.join();
+  }
+
+  @Test
+  void aSessionLosesNoReadAsLoopsAreAddedAndGivenUp() throws Exception {
+    AtomicInteger wanted = new AtomicInteger(1);
+    lookups.follow(_ -> wanted.get());
+    try (Connection one = connect("");
+        Connection other = connect("")) {
+      for (int change = 1; change <= 20; change++) {
+        wanted.set(1 + change % 2);
+        Set<String> loops = new HashSet<>();
+        for (long read = 0; loops.size() != wanted.get(); read++) {
+          loops.clear();
+          for (Connection connection : List.of(one, other)) {
+            try (PreparedStatement echo = connection.prepareStatement("echo ?")) {
+              echo.setLong(1, read);
+              ResultSet rows = echo.executeQuery();
+              assertThat(rows.next()).isTrue();
+              assertThat(rows.getLong(1)).isEqualTo(read);
+            }
+            connection.createStatement().execute("where");
+            loops.add(backend.threads.getLast());
+          }
+        }
+      }
+    }
   }
 
   @Test
