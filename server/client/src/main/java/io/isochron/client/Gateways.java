@@ -76,8 +76,15 @@ public final class Gateways {
 
   /** As {@link #connect}, for any kind of connection. */
   public <C extends AutoCloseable> C dial(int turn, Dialer<C> dialer) throws SQLException {
-    List<Address> order = new ArrayList<>(addresses);
+    return dial(addresses, List.of(), turn, dialer);
+  }
+
+  /** The same among some gateways, of which the second kind come after the first. */
+  public <C extends AutoCloseable> C dial(
+      List<Address> first, List<Address> second, int turn, Dialer<C> dialer) throws SQLException {
+    List<Address> order = new ArrayList<>(first);
     Collections.rotate(order, -turn);
+    order.addAll(second);
     for (Set<Address> worse : List.of(blamed, unfit, suspects)) {
       if (!worse.isEmpty()) {
         Set<Address> last = Set.copyOf(worse);

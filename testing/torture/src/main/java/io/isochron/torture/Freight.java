@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** The Kestrel table, for the cases that need more rows or more reads than a history can hold. */
 final class Freight implements AutoCloseable {
@@ -85,11 +86,15 @@ final class Freight implements AutoCloseable {
 
   /** Loads the next version, and returns its delta. */
   long load() throws SQLException {
+    return load(run::note);
+  }
+
+  long load(Consumer<String> notes) throws SQLException {
     List<Path> files = workload.write(judge.deltas().size(), FILES, run.folder);
     judge.loading();
     long delta =
         Loader.load(
-            settings, Load.of(ShipmentsTable.NAME, workload.shape().columns(), files), run::note);
+            settings, Load.of(ShipmentsTable.NAME, workload.shape().columns(), files), notes);
     judge.acknowledged(delta);
     files.forEach(TextFiles::delete);
     return delta;

@@ -3,6 +3,8 @@ package io.isochron.coordinator.write;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.PartStreams;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.StageCalls;
@@ -27,6 +29,18 @@ final class ChunkDelivery extends Quorum {
 
   void deliver(Duration maxWait) {
     reach(peers.scheduler().deadline(maxWait));
+  }
+
+  /** Another try at the same part has finished, so this one's stream cannot close. */
+  @Override
+  boolean isInVain(OpenWrite open) {
+    return chunks.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(it -> it.place().stream())
+        .allMatch(
+            stream ->
+                PartStreams.isPart(stream)
+                    && open.parts().getOrDefault(PartStreams.partOf(stream), stream) != stream);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.StageCalls;
 import io.isochron.rpc.Address;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -89,28 +90,51 @@ final class ChunkQueue {
     return peers.scheduler().pause(Duration.ofMillis(reply.pauseMillis()));
   }
 
+  /** Fails a stream's messages that are still here. */
+  void withdraw(long write, long stream) {
+    List<Message> dropped = new ArrayList<>();
+    synchronized (this) {
+      for (PriorityQueue<Message> queue : waiting.values()) {
+        queue.removeIf(
+            it ->
+                it.chunks.write() == write
+                    && it.chunks.chunks().getFirst().place().stream() == stream
+                    && dropped.add(it));
+      }
+      waiting.values().removeIf(PriorityQueue::isEmpty);
+    }
+    dropped.forEach(
+        it -> it.stored.completeExceptionally(SqlState.CANCELLED.error("its stream has ended")));
+  }
+
   /** Whether it is only this gateway that keeps a node from answering. */
   synchronized boolean isHoldingBack(String node) {
     return waiting.containsKey(node) && !late.containsKey(node);
   }
 
   private void sendWhatFits() {
-    for (Message next = takeNext(); next != null; next = takeNext()) {
-      Message message = next;
-      peers.scheduler().start(() -> transmit(message));
+    for (Runnable next = takeNext(); next != null; next = takeNext()) {
+      peers.scheduler().start(next);
     }
   }
 
-  private synchronized @Nullable Message takeNext() {
+  /** Returns what sends it. */
+  private synchronized @Nullable Runnable takeNext() {
     Message next = inFlight >= size.bytes() ? null : firstInTurn();
-    if (next != null) {
-      waiting.computeIfPresent(
-          next.node.name(), (_, queue) -> queue.poll() == null || queue.isEmpty() ? null : queue);
-      currentTurn = Math.max(currentTurn, next.turn);
-      inFlight += next.bytes;
-      pace.sending(next.node, next.bytes);
+    if (next == null) {
+      return null;
     }
-    return next;
+    waiting.computeIfPresent(
+        next.node.name(), (_, queue) -> queue.poll() == null || queue.isEmpty() ? null : queue);
+    currentTurn = Math.max(currentTurn, next.turn);
+    pace.sending(next.node, next.bytes);
+    if (pace.lags(next.node)) {
+      // It is late from the start, and so takes none of the other machines' window.
+      late.merge(next.node.name(), 1, Integer::sum);
+      return () -> follow(next, call(next), true);
+    }
+    inFlight += next.bytes;
+    return () -> transmit(next);
   }
 
   /** Of the messages that the pace allows now. If it holds all back, a timer looks again. */
@@ -140,12 +164,17 @@ final class ChunkQueue {
     sendWhatFits();
   }
 
-  private void transmit(Message message) {
-    long sentAt = peers.scheduler().nanoTime();
+  private CompletableFuture<StageCalls.Stored> call(Message message) {
     CompletableFuture<StageCalls.Stored> reply =
         peers.call(message.node, StageCalls.STAGE, message.chunks, TIMEOUT);
     pace.echo(message.node);
     Futures.forward(reply, message.stored);
+    return reply;
+  }
+
+  private void transmit(Message message) {
+    long sentAt = peers.scheduler().nanoTime();
+    CompletableFuture<StageCalls.Stored> reply = call(message);
     peers.scheduler().awaitDone(reply, LATE);
     boolean isLate = !reply.isDone();
     synchronized (this) {
@@ -159,6 +188,10 @@ final class ChunkQueue {
       }
     }
     sendWhatFits();
+    follow(message, reply, isLate);
+  }
+
+  private void follow(Message message, CompletableFuture<StageCalls.Stored> reply, boolean isLate) {
     Futures.when(
         reply, _ -> settle(message, isLate, null), failure -> settle(message, isLate, failure));
   }

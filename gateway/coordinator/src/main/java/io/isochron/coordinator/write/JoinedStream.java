@@ -126,6 +126,7 @@ final class JoinedStream implements ChangeStream {
   public void fail() {
     if (!ended && !isUndoable) {
       end();
+      writes.couriers().withdraw(write, id);
       writes.leases().abandon(write, id);
     }
   }

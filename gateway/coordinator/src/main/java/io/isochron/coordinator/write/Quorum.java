@@ -7,6 +7,7 @@ import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.OpenWrite;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
@@ -78,11 +79,18 @@ abstract class Quorum {
   /** Whether a node is working through what it was asked before, and so is slow but not silent. */
   abstract boolean isAnswering(String node);
 
+  /** Whether nothing depends on these shards any more. */
+  boolean isInVain(OpenWrite open) {
+    return false;
+  }
+
   /** Returns, for each shard, the runs of the nodes that have confirmed it. */
   final Map<CopyId, List<Boot>> reach(Deadline deadline) {
     for (boolean first = true; ; first = false) {
       CatalogState state = peers.catalog().state();
-      Write.requireOpen(state, write);
+      if (isInVain(Write.requireOpen(state, write))) {
+        return Map.of();
+      }
       FailureDomains domains = FailureDomains.of(state);
       Map<String, List<CopyId>> requests = new TreeMap<>();
       synchronized (this) {

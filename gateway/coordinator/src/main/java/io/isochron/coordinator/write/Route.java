@@ -18,6 +18,9 @@ final class Route {
 
   private static final long UNKNOWN = Duration.ofDays(1).toNanos();
 
+  /** A machine lags once no echo for so long has come within a quarter of it. */
+  private static final long LAG_NANOS = Duration.ofMillis(400).toNanos();
+
   final EchoWindow window = new EchoWindow(StageCalls.MESSAGE_BYTES / 4);
 
   /** The node there that is to answer the next echo. */
@@ -27,6 +30,13 @@ final class Route {
 
   private long shortest = UNKNOWN;
   private long shortestBefore = UNKNOWN;
+  private long shortestEver = UNKNOWN;
+
+  /** Whether the last echo was late, or is still away. */
+  private boolean isDoubted;
+
+  private long doubtedSince;
+  private long doubtedUntil;
   private long spanBegan;
   private long restsUntil;
   private long holdsUntil;
@@ -38,8 +48,31 @@ final class Route {
     holdsUntil = now;
   }
 
+  void echoing(long now) {
+    hasEchoAway = true;
+    if (!isDoubted || now - doubtedUntil > SPAN_NANOS) {
+      isDoubted = true;
+      doubtedSince = now;
+    }
+    doubtedUntil = now;
+  }
+
+  void lost(long now) {
+    hasEchoAway = false;
+    doubtedUntil = now;
+  }
+
+  boolean lags(long now) {
+    long until = hasEchoAway ? now : doubtedUntil;
+    return isDoubted && until - doubtedSince >= LAG_NANOS && now - until <= SPAN_NANOS;
+  }
+
   /** Takes in an echo, and returns how much longer it took than the quickest. */
   long echoed(long mark, long sentAt, long now, long toleratedNanos) {
+    hasEchoAway = false;
+    shortestEver = Math.min(shortestEver, now - sentAt);
+    isDoubted = now - sentAt - shortestEver > LAG_NANOS / 4;
+    doubtedUntil = now;
     if (now - spanBegan > SPAN_NANOS) {
       shortestBefore = shortest;
       shortest = UNKNOWN;

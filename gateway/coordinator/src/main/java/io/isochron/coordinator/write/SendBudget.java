@@ -35,6 +35,7 @@ final class SendBudget {
   final BufferPool<ShardedBatch.Room> batches;
   final BufferPool<Packer> packers;
   private final Peers peers;
+  private final WirePace pace;
   private final ChunkQueue wire;
   private final long bufferBytes;
 
@@ -53,6 +54,7 @@ final class SendBudget {
 
   SendBudget(Peers peers, WirePace pace, long bufferBytes) {
     this.peers = peers;
+    this.pace = pace;
     wire = new ChunkQueue(peers, pace);
     this.bufferBytes = bufferBytes;
     packing = new Turns(bufferBytes / 2);
@@ -109,7 +111,10 @@ final class SendBudget {
     return unacknowledgedBytes.getOrDefault(node.name(), 0L) > bufferBytes / Math.max(3, shares);
   }
 
-  /** Those that have had chunks outstanding for a second, and have answered for none. */
+  /**
+   * Those that have had chunks outstanding for a second, and have answered for none, and those
+   * whose machine lags.
+   */
   Set<String> silentNodes() {
     Set<String> silent = new TreeSet<>();
     silentFrom.forEach(
@@ -120,7 +125,15 @@ final class SendBudget {
             silent.add(node);
           }
         });
+    peers.catalog().state().nodes().values().stream()
+        .filter(pace::lags)
+        .forEach(it -> silent.add(it.name()));
     return silent;
+  }
+
+  /** Drops what a stream that will not count has yet to send. */
+  void withdraw(long write, long stream) {
+    wire.withdraw(write, stream);
   }
 
   boolean isAnswering(String node) {

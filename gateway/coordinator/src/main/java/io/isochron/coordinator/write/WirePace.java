@@ -101,6 +101,15 @@ final class WirePace {
     return isWatching && route != null && route.holdsBack(scheduler.nanoTime());
   }
 
+  /** Whether a node's machine is slow to answer anything, while most others are not. */
+  synchronized boolean lags(Node node) {
+    long now = scheduler.nanoTime();
+    Route route = routes.get(node.machine());
+    return route != null
+        && route.lags(now)
+        && 2 * routes.values().stream().filter(it -> it.lags(now)).count() <= routes.size();
+  }
+
   /** Notes a message that is about to be sent. */
   synchronized void sending(Node node, long bytes) {
     flowed(bytes);
@@ -134,14 +143,13 @@ final class WirePace {
     if (!isWatching || route == null || route.hasEchoAway) {
       return null;
     }
-    route.hasEchoAway = true;
+    route.echoing(scheduler.nanoTime());
     return new Echo(route, scheduler.nanoTime(), route.window.mark(), intake.window.mark());
   }
 
   /** Returns whether chunks have been sent since, or clients are held back, which needs another. */
   private synchronized boolean returned(Echo echo) {
     Route route = echo.route;
-    route.hasEchoAway = false;
     long tolerated = tolerance.nanos(routes.size() + 1, areWritesCompeting.getAsBoolean());
     long wait = route.echoed(echo.chunksMark, echo.sentAt, scheduler.nanoTime(), tolerated);
     intake.window.echoed(echo.intakeMark, wait, tolerated);
@@ -153,7 +161,7 @@ final class WirePace {
   }
 
   private synchronized void lost(Echo echo) {
-    echo.route.hasEchoAway = false;
+    echo.route.lost(scheduler.nanoTime());
   }
 
   private void flowed(long bytes) {

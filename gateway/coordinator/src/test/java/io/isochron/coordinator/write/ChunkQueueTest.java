@@ -106,6 +106,25 @@ class ChunkQueueTest {
         });
   }
 
+  @Test
+  void aMachineThatAloneIsSlowIsKnownAndTakesNoneOfTheOthersWindow() {
+    simulate(
+        clock -> {
+          Link wire = new Link(clock, 245, 2 * MILLI);
+          List<Node> machines =
+              Stream.of("a", "b", "paused").map(it -> Node.of(it, "row", it, it)).toList();
+          WirePace pace = new WirePace(wire, clock, () -> machines, () -> false);
+          ChunkQueue window = new ChunkQueue(new Peers(null, wire, clock), pace);
+          Futures.join(flush(window, "a", 500));
+          assertThat(machines.stream().filter(pace::lags).map(Node::name))
+              .containsExactly("paused");
+          var _ = flush(window, "paused", 1000);
+          CompletableFuture<Done> others = flush(window, "b", 50);
+          clock.sleep(Duration.ofMillis(150));
+          assertThat(others).isCompleted();
+        });
+  }
+
   private static ChunkQueue queue(Link wire, Scheduler clock) {
     List<Node> machines = List.of(Node.of("a", "row", "a", "a"));
     return new ChunkQueue(

@@ -6,7 +6,10 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Asks gateways for a sign of life, for one job, and learns how long that may take. Thread-safe.
@@ -24,11 +27,16 @@ final class Probes {
     NONE
   }
 
-  private final AtomicLong slowestNanos = new AtomicLong();
+  private final Map<String, Long> slowestNanos = new ConcurrentHashMap<>();
 
-  /** The longest that any answer has taken. */
-  long slowestNanos() {
-    return slowestNanos.get();
+  /** The longest that an answer has taken at the middle one of some gateways. */
+  long slowestNanos(List<Address> gateways) {
+    long[] slowest = new long[gateways.size()];
+    for (int i = 0; i < slowest.length; i++) {
+      slowest[i] = slowestNanos.getOrDefault(gateways.get(i).toString(), 0L);
+    }
+    Arrays.sort(slowest);
+    return slowest[slowest.length / 2];
   }
 
   Answer ask(Address gateway, Duration timeout) {
@@ -42,8 +50,8 @@ final class Probes {
         return Answer.REFUSED;
       }
       long took = System.nanoTime() - began;
-      slowestNanos.accumulateAndGet(took, Math::max);
-      return Answer.GIVEN;
+      slowestNanos.merge(gateway.toString(), took, Math::max);
+      return took <= timeout.toNanos() ? Answer.GIVEN : Answer.NONE;
     } catch (SocketTimeoutException silent) {
       return Answer.NONE;
     } catch (IOException refused) {

@@ -11,8 +11,8 @@ import java.util.concurrent.locks.LockSupport;
  * Cuts a job's connections to one gateway once that has stalled or vanished. A wait may rightly be
  * long, as when a write is pushed back, so the gateway must also ignore a new connection.
  *
- * <p>A job that has somewhere else to go waits about a second. A needless cut costs it only the
- * parts that were on their way, and a late one costs it the whole write.
+ * <p>A job that has somewhere else to go learns within about a second that the gateway lags. If it
+ * is impatient, a gateway that is silent by then loses the connections that are not spared.
  */
 final class Pulse {
   private static final Duration SILENCE = Duration.ofSeconds(10);
@@ -29,7 +29,7 @@ final class Pulse {
   /** The most by which that allowance exceeds the slowest answer. */
   private static final Duration MOST_SLACK = Duration.ofSeconds(1);
 
-  /** A cut during COMMIT can lose the write, so a long job waits for this part of its time. */
+  /** A false alarm repeats work, so a long job waits for this part of its time. */
   private static final int PART_OF_RUN = 10;
 
   /** How many times it looks at the connections in the time that it would wait for an answer. */
@@ -41,19 +41,32 @@ final class Pulse {
   private final Probes probes;
   private final Runnable onSilence;
   private final List<WireConnection> connections = new CopyOnWriteArrayList<>();
+  private final boolean isImpatient;
   private volatile boolean closed;
+  private volatile boolean lags;
+  private volatile boolean isRefusing;
 
-  private Pulse(Address gateway, List<Address> alternatives, Probes probes, Runnable onSilence) {
+  private Pulse(
+      Address gateway,
+      List<Address> alternatives,
+      boolean isImpatient,
+      Probes probes,
+      Runnable onSilence) {
+    this.isImpatient = isImpatient;
     this.gateway = gateway;
     this.alternatives = alternatives;
     this.probes = probes;
     this.onSilence = onSilence;
   }
 
-  /** Takes the gateways on which the job would gladly start over, if any. */
+  /** Takes the gateways through which the job would gladly go on, if any. */
   static Pulse start(
-      Address gateway, List<Address> alternatives, Probes probes, Runnable onSilence) {
-    Pulse pulse = new Pulse(gateway, alternatives, probes, onSilence);
+      Address gateway,
+      List<Address> alternatives,
+      boolean isImpatient,
+      Probes probes,
+      Runnable onSilence) {
+    Pulse pulse = new Pulse(gateway, alternatives, isImpatient, probes, onSilence);
     Thread.ofPlatform().daemon().start(pulse::watch);
     return pulse;
   }
@@ -68,41 +81,63 @@ final class Pulse {
     connections.forEach(WireConnection::close);
   }
 
+  /** Whether it has been slow to answer for a while, and another has not. */
+  boolean lags() {
+    return lags;
+  }
+
+  boolean isRefusing() {
+    return isRefusing;
+  }
+
   private void watch() {
     long aliveAt = System.nanoTime();
+    long promptAt = aliveAt;
     while (!closed) {
       long seen = steps();
       LockSupport.parkNanos(patience().toNanos() / LOOKS);
-      // An impatient job asks even while all is well, to learn how long an answer takes.
+      // A job with alternatives asks even while all is well, to learn how long an answer takes.
       if (closed || alternatives.isEmpty() && !standsAt(seen)) {
         aliveAt = System.nanoTime();
         continue;
       }
       Duration waited = patience();
+      long askedAt = System.nanoTime();
       Answer answer = probes.ask(gateway, waited);
+      if (!alternatives.isEmpty()) {
+        isRefusing = answer == Answer.REFUSED;
+        boolean isSlow = !isRefusing && System.nanoTime() - askedAt > usual().toNanos();
+        promptAt = isSlow ? promptAt : System.nanoTime();
+        lags = isSlow && System.nanoTime() - promptAt >= patience().toNanos() && isSlowAlone();
+      }
       // Bytes that only filled a socket's buffer are no sign of life, so silence alone will do
       // here.
-      if (answer == Answer.NONE && isSilentAlone(aliveAt) && isWaiting()) {
-        cut();
-      } else if (answer == Answer.GIVEN || !standsAt(seen)) {
+      if (lags && isImpatient && answer == Answer.NONE) {
+        cutUnspared();
+      }
+      if (answer == Answer.GIVEN || !standsAt(seen)) {
         aliveAt = System.nanoTime();
       } else if (System.nanoTime() - aliveAt >= SILENCE.toNanos()
           && (waited.equals(SILENCE) || probes.ask(gateway, SILENCE) != Answer.GIVEN)
           && standsAt(seen)) {
-        cut();
+        onSilence.run();
+        connections.forEach(WireConnection::giveUp);
       }
     }
   }
 
-  private void cut() {
-    onSilence.run();
-    connections.forEach(WireConnection::giveUp);
+  private void cutUnspared() {
+    List<WireConnection> unspared = connections.stream().filter(it -> !it.isSpared()).toList();
+    if (unspared.stream().anyMatch(WireConnection::isWaiting)) {
+      onSilence.run();
+      unspared.forEach(WireConnection::giveUp);
+    }
   }
 
   private Duration patience() {
     return alternatives.isEmpty()
         ? SILENCE
-        : patience(System.nanoTime() - began, probes.slowestNanos());
+        : patience(System.nanoTime() - began, probes.slowestNanos(alternatives));
   }
 
   /** How long a job that has other gateways waits for an answer. */
@@ -113,11 +148,14 @@ final class Pulse {
   }
 
   /** If the others are as slow, the fault is this machine's or the network's. */
-  private boolean isSilentAlone(long since) {
-    Duration usual = LAST_CALL.plusNanos(probes.slowestNanos());
+  private boolean isSlowAlone() {
+    Duration usual = usual();
     return alternatives.stream().anyMatch(other -> probes.ask(other, usual) == Answer.GIVEN)
-        && probes.ask(gateway, LAST_CALL) == Answer.NONE
-        && System.nanoTime() - since >= patience().toNanos();
+        && (lags || probes.ask(gateway, usual) == Answer.NONE);
+  }
+
+  private Duration usual() {
+    return LAST_CALL.plusNanos(probes.slowestNanos(alternatives));
   }
 
   private long steps() {

@@ -62,6 +62,7 @@ public final class WireConnection implements AutoCloseable {
   private final AtomicLong steps = new AtomicLong();
 
   private volatile boolean givenUp;
+  private volatile boolean isSpared;
 
   WireConnection(Address gateway, SocketChannel channel, Messages messages) {
     this.gateway = gateway;
@@ -161,6 +162,21 @@ public final class WireConnection implements AutoCloseable {
     if (isWaiting()) {
       close();
     }
+  }
+
+  /** From now on only a long silence cuts it. Its user has a better answer to a short one. */
+  public void spare() {
+    isSpared = true;
+  }
+
+  boolean isSpared() {
+    return isSpared;
+  }
+
+  /** Names its gateway. */
+  @Override
+  public String toString() {
+    return gateway.toString();
   }
 
   /** Runs statements, and returns the values of their rows, one after another. NULL is empty. */

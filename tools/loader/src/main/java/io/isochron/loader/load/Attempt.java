@@ -2,6 +2,7 @@ package io.isochron.loader.load;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.client.Gateways;
 import io.isochron.client.Sql;
 import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.ServerError;
@@ -113,10 +114,12 @@ final class Attempt implements AutoCloseable {
     List<List<Piece>> files = inputs.pieces(columns, load.dialect(), tidy, notes);
     writeId = owner.answer().getFirst();
     Target target = Target.of(owner.answer());
+    Owner holder = new Owner(connections, turn, owner, writeId, "");
+    holder.watch();
     if (twin != null) {
-      requireUnused(owner, twin);
+      requireUnused(holder, twin);
     }
-    if (previous != null && deltaOf(owner, previous, "").isEmpty()) {
+    if (previous != null && holder.run(deltaOf(previous, "")).isEmpty()) {
       throw SqlState.HISTORY_GONE.error(
           "the cluster has lost %s since it was saved, in a recovery, a restore or a failover; the same command loads what is missing"
               .formatted(previous));
@@ -124,11 +127,10 @@ final class Attempt implements AutoCloseable {
     progress.reached("planned");
     String setUp = "SET write = " + Sql.literal(writeId) + "; " + setZone();
     long[] shares;
-    String replacing = load.replace() ? toReplace(owner, target) : "";
-    Owner holder = new Owner(connections, turn, owner, writeId, replacing);
     try {
       if (load.replace()) {
-        owner.run(replacing + "LOCK TABLE " + Sql.table(target.tableName()));
+        holder.set(toReplace(holder, target));
+        holder.run("LOCK TABLE " + Sql.table(target.tableName()));
         shares = replace(holder, target, setUp, columns, files);
       } else {
         shares = send(holder, target, setUp, columns, joined(files));
@@ -149,11 +151,11 @@ final class Attempt implements AutoCloseable {
     }
     progress.reached("staged");
     beforeCommit.run();
-    return commit(holder.connection(), Loader.fingerprint(load, inputs, target.origin(), digests));
+    return commit(holder, Loader.fingerprint(load, inputs, target.origin(), digests));
   }
 
   /** The settings of the connection that commits a replacement, each with its semicolon. */
-  private static String toReplace(WireConnection owner, Target target) throws SQLException {
+  private static String toReplace(Owner owner, Target target) throws SQLException {
     // Comparing takes as long as it takes. If this process dies, the connection closes.
     String patient = "SET idle_in_transaction_session_timeout = 0; ";
     // A delete can come back to the table's own rows only if it is both a parent and a child.
@@ -206,11 +208,11 @@ final class Attempt implements AutoCloseable {
   }
 
   /** The table is held, so no load into it commits between this look and this load's end. */
-  private void requireUnused(WireConnection owner, String twin) throws SQLException {
+  private void requireUnused(Owner owner, String twin) throws SQLException {
     // Anyone may give a label that looks like a part's.
     String ifPart =
         load.deltaBytes() > 0 ? "" : " AND fingerprint LIKE " + Sql.literal("%" + Loader.PART);
-    List<String> delta = deltaOf(owner, twin, ifPart);
+    List<String> delta = owner.run(deltaOf(twin, ifPart));
     if (!delta.isEmpty()) {
       throw SqlState.UNIQUE_VIOLATION.error(
           "the label %s was committed as delta %s; if that was this load, repeat it %s --delta-size, and else use a new label"
@@ -218,10 +220,8 @@ final class Attempt implements AutoCloseable {
     }
   }
 
-  private static List<String> deltaOf(WireConnection owner, String label, String condition)
-      throws SQLException {
-    return owner.run(
-        "SELECT delta FROM sys.deltas WHERE label = " + Sql.literal(label) + condition);
+  private static String deltaOf(String label, String condition) {
+    return "SELECT delta FROM sys.deltas WHERE label = " + Sql.literal(label) + condition;
   }
 
   private static List<Piece> joined(List<List<Piece>> files) {
@@ -271,13 +271,11 @@ final class Attempt implements AutoCloseable {
           inputs.sources().get(empty).name()
               + " is empty, without even a header, so --replace does not trust it");
     }
-    WireConnection owner = holder.connection();
-
     String ofTable =
         " WHERE table_schema = %s AND table_name = %s"
             .formatted(Sql.literal(target.schema()), Sql.literal(target.name()));
     List<String> key =
-        owner.run(
+        holder.run(
             "SELECT column_name FROM information_schema.key_column_usage"
                 + ofTable
                 + " AND constraint_name IN (SELECT constraint_name FROM information_schema.table_constraints"
@@ -289,7 +287,7 @@ final class Attempt implements AutoCloseable {
               .formatted(load.tableName()));
     }
     List<String> required =
-        owner.run(
+        holder.run(
             "SELECT column_name FROM information_schema.columns"
                 + ofTable
                 + " AND is_nullable = 'NO'");
@@ -305,9 +303,36 @@ final class Attempt implements AutoCloseable {
     return digests;
   }
 
-  private long commit(WireConnection owner, String fingerprint) throws SQLException {
+  private long commit(Owner owner, String fingerprint) throws SQLException {
     sentFingerprint = fingerprint;
     String stored = fingerprint + (load.deltaBytes() > 0 ? Loader.PART : "");
+    try {
+      return owner.run(connection -> commitOn(connection, stored));
+    } catch (SQLException e) {
+      if (!Gateways.isGatewayTrouble(e) && !ServerError.is(e, SqlState.OUTCOME_UNKNOWN)) {
+        throw e;
+      }
+      return deltaDespite(e, owner.connection(), stored);
+    }
+  }
+
+  /** Asks another gateway whether a COMMIT whose answer was lost has won. */
+  private long deltaDespite(SQLException loss, WireConnection lost, String stored)
+      throws SQLException {
+    String query =
+        deltaOf(requireNonNull(load.label()), " AND fingerprint = " + Sql.literal(stored));
+    try {
+      List<String> delta = connections.openAvoiding(List.of(lost), turn, PATIENCE).run(query);
+      if (!delta.isEmpty()) {
+        return Long.parseLong(delta.getFirst());
+      }
+    } catch (SQLException e) {
+      loss.addSuppressed(e);
+    }
+    throw loss;
+  }
+
+  private long commitOn(WireConnection owner, String stored) throws SQLException {
     owner.ask("SET LOCAL fingerprint = " + Sql.literal(stored) + "; COMMIT");
     owner.ask("SELECT last_commit_delta()");
     owner.answer();

@@ -248,7 +248,7 @@ public final class Loader {
   private long tryOnce() throws SQLException {
     Attempt attempt =
         new Attempt(
-            wasCutShort ? gateways.another() : gateways.anotherImpatient(),
+            wasCutShort ? gateways.anotherWatchful() : gateways.anotherImpatient(),
             turn,
             load,
             inputs,

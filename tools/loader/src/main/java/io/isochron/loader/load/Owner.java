@@ -1,20 +1,43 @@
 package io.isochron.loader.load;
 
+import io.isochron.client.Gateways;
 import io.isochron.client.Sql;
 import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.ServerError;
 import io.isochron.client.wire.WireConnection;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
-/** The connection that is to commit a load's write. If its gateway fails, another takes over. */
+/**
+ * The connection that is to commit a load's write. If its gateway fails or lags, another takes
+ * over, even during the COMMIT: the catalog lets only one of the two win.
+ */
 public final class Owner {
+  private static final Duration LOOK = Duration.ofMillis(25);
+
+  /** What is done on the connection. It may be done again on the next. */
+  interface Work<T> {
+    T on(WireConnection connection) throws SQLException;
+  }
+
   private final Connections connections;
   private final int turn;
   private final String write;
-  private final String setUp;
 
-  private WireConnection connection;
+  // Guarded by this.
+  private String setUp;
+
+  /** Why the write could not be resumed. */
+  private @Nullable SQLException loss;
+
+  private volatile WireConnection connection;
+
+  /** A connection whose gateway has been too slow with a part. */
+  private volatile @Nullable WireConnection late;
 
   /** {@code setUp} has the statements that a new connection needs, each with its semicolon. */
   public Owner(
@@ -30,26 +53,111 @@ public final class Owner {
     return connection;
   }
 
-  /** Moves the write, if it is on the gateway of a connection that has failed. */
-  public synchronized void leave(WireConnection failed) throws SQLException {
-    if (!connection.sharesGatewayWith(failed)) {
-      return;
+  /** Runs settings, each with its semicolon, now and on each later connection. */
+  void set(String settings) throws SQLException {
+    synchronized (this) {
+      setUp += settings;
     }
-    WireConnection next = connections.open(turn, Attempt.PATIENCE);
-    if (next.sharesGatewayWith(failed)) {
-      next.close();
-      return;
-    }
+    run(settings);
+  }
 
+  /** Until the connections close, moves the write before the catalog gives its gateway up. */
+  void watch() {
+    connection.spare();
+    if (connections.gatewayCount() > 1) {
+      Thread.ofPlatform().daemon().start(this::keepAlive);
+    }
+  }
+
+  /** Has the write leave a connection's gateway soon. */
+  void avoid(WireConnection slow) {
+    if (connection.sharesGatewayWith(slow)) {
+      late = connection;
+    }
+  }
+
+  private void keepAlive() {
+    while (!connections.isClosed()) {
+      LockSupport.parkNanos(LOOK.toNanos());
+      WireConnection now = connection;
+      try {
+        if (now.equals(late) || connections.lags(now) || connections.isRefusing(now)) {
+          move(now, false);
+        }
+      } catch (SQLException kept) {
+        return; // If the write is lost, whoever uses the connection next hears of it.
+      }
+    }
+  }
+
+  /** Moves the write, if it is on the gateway of a connection that has failed. */
+  public void leave(WireConnection failed) throws SQLException {
+    move(failed, true);
+  }
+
+  private synchronized void move(WireConnection failed, boolean hasFailed) throws SQLException {
+    if (loss != null) {
+      throw loss;
+    }
+    WireConnection former = connection;
+    if (!former.sharesGatewayWith(failed)) {
+      return;
+    }
+    WireConnection next;
+    try {
+      next = connections.openAvoiding(List.of(failed), turn, Attempt.PATIENCE);
+    } catch (SQLException nowhereToGo) {
+      return; // Its own gateway may yet answer.
+    }
     try {
       next.run(setUp + "BEGIN; SELECT resume_write(" + Sql.literal(write) + ")");
     } catch (SQLException e) {
-      // A cluster below version 4 resumes nothing, so the delta starts over.
-      throw ServerError.is(e, SqlState.NOT_SUPPORTED)
-          ? new SQLException(e.getMessage(), SqlState.ROLLED_BACK.code(), e)
-          : e;
+      next.close();
+      // A cluster below version 4 resumes nothing, and a gateway that is only slow will still do.
+      if (!hasFailed && ServerError.is(e, SqlState.NOT_SUPPORTED)) {
+        throw e;
+      }
+      // It may have committed, so this must not say that it was rolled back.
+      loss =
+          new SQLException(
+              "the write could not leave its gateway: " + Sql.message(e),
+              SqlState.NODE_UNREACHABLE.code(),
+              e);
+      former.close();
+      throw loss;
     }
-    connection.close();
+    next.spare();
     connection = next;
+    former.close();
+  }
+
+  List<String> run(String sql) throws SQLException {
+    return run(it -> it.run(sql));
+  }
+
+  /** Starts the work again whenever the write moves meanwhile. */
+  <T> T run(Work<T> work) throws SQLException {
+    while (true) {
+      WireConnection used = connection();
+      try {
+        return work.on(used);
+      } catch (SQLException e) {
+        if (!hasMovedFrom(used, e)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private synchronized boolean hasMovedFrom(WireConnection used, SQLException failure)
+      throws SQLException {
+    boolean isLost = Gateways.isGatewayTrouble(failure);
+    if (used.equals(connection) && isLost && !connections.isClosed()) {
+      connections.blame(used);
+      leave(used);
+    } else if (loss != null && ServerError.is(failure, SqlState.NOT_PERMITTED)) {
+      throw loss;
+    }
+    return !used.equals(connection);
   }
 }

@@ -6,8 +6,12 @@ import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.ServerError;
 import io.isochron.client.wire.WireConnection;
 import io.isochron.client.wire.WorkerGroup;
+import io.isochron.core.error.SqlState;
 import io.isochron.loader.input.Piece;
+import io.isochron.loader.input.Source;
+import io.isochron.loader.load.Parts.Try;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -15,17 +19,19 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The connections that send a write's pieces, each as a numbered part. So they may be sent in any
- * order, and one whose gateway fails is sent again through another while the rest go on.
+ * order, and one whose gateway fails is sent again through another while the rest go on. One whose
+ * gateway is slow or silent is sent through another as well, and the first try to finish counts.
  */
 final class Streams {
   private static final int MOST_TRIES = 3;
+  private static final Duration LOOK = Duration.ofMillis(25);
+  private static final int LOOKS_FOR_CAUSE = 80;
 
   /**
    * What to send.
@@ -40,6 +46,7 @@ final class Streams {
       String setUp,
       Transfers transfers,
       List<Piece> pieces,
+      Parts<WireConnection> parts,
       Semaphore senders,
       AtomicLongArray digests) {}
 
@@ -55,7 +62,7 @@ final class Streams {
 
   private final CompletableFuture<@Nullable Void> underWay = new CompletableFuture<>();
 
-  private final AtomicInteger taken = new AtomicInteger();
+  private int nextTurn;
   private final Queue<WireConnection> opened = new ConcurrentLinkedQueue<>();
 
   /**
@@ -76,6 +83,7 @@ final class Streams {
 
     this.notes = notes;
 
+    nextTurn = turn + count;
     workers = new WorkerGroup(this::stop);
     for (int i = 0; i < count; i++) {
       int own = turn + i;
@@ -85,7 +93,7 @@ final class Streams {
 
   private void sendEarly(int turn) throws SQLException {
     try {
-      new Sender(turn).run();
+      new Sender(turn, List.of()).run();
     } finally {
       underWay.complete(null);
     }
@@ -94,7 +102,7 @@ final class Streams {
   private void sendLate(int turn) throws SQLException {
     underWay.join();
     if (!workers.hasFailed() && job.join().isPresent()) {
-      new Sender(turn).run();
+      new Sender(turn, List.of()).run();
     }
   }
 
@@ -107,15 +115,72 @@ final class Streams {
       Owner owner, String table, String setUp, Transfers transfers, List<Piece> pieces, int senders)
       throws SQLException {
     AtomicLongArray digests = new AtomicLongArray(pieces.size());
-    job.complete(
-        Optional.of(
-            new Job(
-                owner, table, setUp, transfers, pieces, new Semaphore(senders, true), digests)));
-    workers.finish();
+    Parts<WireConnection> parts = new Parts<>(sizesOf(pieces), System::nanoTime);
+    Job given =
+        new Job(
+            owner, table, setUp, transfers, pieces, parts, new Semaphore(senders, true), digests);
+    job.complete(Optional.of(given));
+    try {
+      oversee(given);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw SqlState.CANCELLED.error("the load was interrupted", e);
+    }
 
     long[] result = new long[pieces.size()];
     Arrays.setAll(result, digests::get);
     return result;
+  }
+
+  /** A file's pieces are about equal. */
+  private static long[] sizesOf(List<Piece> pieces) {
+    long[] sizes = new long[pieces.size()];
+    for (int from = 0, to = 0; from < sizes.length; from = to) {
+      Source source = pieces.get(from).source();
+      while (to < sizes.length && pieces.get(to).source().name().equals(source.name())) {
+        to++;
+      }
+      Arrays.fill(sizes, from, to, source.size() / (to - from));
+    }
+    return sizes;
+  }
+
+  /** Does not wait for the threads, of which some may be stuck with a gateway. */
+  private void oversee(Job given) throws SQLException, InterruptedException {
+    while (!given.parts.await(LOOK)) {
+      if (workers.hasFailed()) {
+        // Another stream may be hearing why the write was rolled back.
+        for (int looks = 0; looks < LOOKS_FOR_CAUSE && given.parts.hasTries(); looks++) {
+          Thread.sleep(LOOK);
+        }
+        stop();
+        workers.finish();
+      }
+      for (List<Try<WireConnection>> tries :
+          given.parts.overdue(connections.gatewayCount(), connections::lags)) {
+        repeat(given, tries);
+      }
+    }
+  }
+
+  private void repeat(Job given, List<Try<WireConnection>> tries) {
+    List<WireConnection> slow = tries.stream().map(it -> it.connection).toList();
+    slow.forEach(given.owner::avoid);
+    notes.accept("going on through the other gateways too: " + slow.getLast() + " is slow");
+    int own = nextTurn++;
+    int part = tries.getFirst().part;
+    workers.start(
+        () -> {
+          Sender sender;
+          try {
+            sender = new Sender(own, slow);
+          } catch (SQLException nowhereElse) {
+            sender = new Sender(own, List.of());
+          }
+          if (sender.deliver(given, part, true)) {
+            sender.deliverRest(given);
+          }
+        });
   }
 
   void abandon() {
@@ -127,13 +192,13 @@ final class Streams {
     private final int turn;
     private WireConnection connection;
 
-    Sender(int turn) throws SQLException {
+    Sender(int turn, List<WireConnection> avoided) throws SQLException {
       this.turn = turn;
-      connection = connect();
+      connection = connect(avoided);
     }
 
-    private WireConnection connect() throws SQLException {
-      WireConnection next = connections.open(turn, Attempt.PATIENCE);
+    private WireConnection connect(List<WireConnection> avoided) throws SQLException {
+      WireConnection next = connections.openAvoiding(avoided, turn, Attempt.PATIENCE);
       opened.add(next);
       if (workers.hasFailed()) {
         next.close();
@@ -143,17 +208,24 @@ final class Streams {
 
     void run() throws SQLException {
       if (!connection.isLocal()) {
-        choice.measure(this::timeFiller);
+        measure();
       }
 
       Job given = job.join().orElse(null);
       underWay.complete(null);
-      while (given != null && !workers.hasFailed()) {
-        int part = taken.getAndIncrement();
-        if (part >= given.pieces.size()) {
-          return;
+      if (given != null) {
+        deliverRest(given);
+      }
+    }
+
+    private void measure() throws SQLException {
+      try {
+        choice.measure(this::timeFiller);
+      } catch (SQLException e) {
+        if (!isWorthAnotherGateway(e)) {
+          throw e;
         }
-        deliver(given, part);
+        reconnect();
       }
     }
 
@@ -163,22 +235,43 @@ final class Streams {
       return System.nanoTime() - began;
     }
 
-    private void deliver(Job given, int part) throws SQLException {
+    void deliverRest(Job given) throws SQLException {
+      for (int part = given.parts.take();
+          part >= 0 && !workers.hasFailed() && deliver(given, part, false);
+          part = given.parts.take()) {}
+    }
+
+    /**
+     * Returns whether to go on. Of the senders that race at a part, one does.
+     *
+     * @param isRepeat whether it stands in for a try that may be keeping its turn
+     */
+    boolean deliver(Job given, int part, boolean isRepeat) throws SQLException {
       for (int tries = 1; ; tries++) {
+        connection.spare();
+        Try<WireConnection> own = given.parts.begin(part, connection, connection.toString());
+        if (own == null) {
+          return false;
+        }
         try {
-          copy(given, part);
-          return;
+          copy(given, own, isRepeat);
+          return settle(given, own, true);
         } catch (SQLException e) {
           if (e instanceof ServerError refusal && refusal.constraint().equals("write_part")) {
-            // An earlier try has finished after all, and has left its digest.
-            reconnect();
-            return;
+            // Another try has finished, and has left its digest.
+            boolean goesOn = settle(given, own, false);
+            if (goesOn) {
+              reconnect();
+            }
+            return goesOn;
           }
-          if (!Gateways.isGatewayTrouble(e)
-              || tries == MOST_TRIES
-              || workers.hasFailed()
-              || connections.isClosed()
-              || connections.gatewayCount() == 1) {
+          boolean isAlone = given.parts.fail(own);
+          boolean mayPass = Gateways.isGatewayTrouble(e) || ServerError.is(e, SqlState.UNAVAILABLE);
+          if (!isAlone && (mayPass || given.parts.isDone(part))) {
+            connection.close();
+            return false;
+          }
+          if (tries == MOST_TRIES || !isWorthAnotherGateway(e)) {
             throw e;
           }
           notes.accept("going on through the other gateways: " + Sql.describe(e));
@@ -190,34 +283,56 @@ final class Streams {
       }
     }
 
-    private void reconnect() throws SQLException {
-      connection.close();
-      connection = connect();
+    /** Ends the other tries, and returns whether this one's sender is the one to go on. */
+    private boolean settle(Job given, Try<WireConnection> own, boolean hasWon) {
+      List<Try<WireConnection>> rivals = given.parts.finish(own, hasWon);
+      if (rivals == null) {
+        connection.close();
+        return false;
+      }
+      rivals.forEach(it -> it.connection.close());
+      return true;
     }
 
-    private void copy(Job given, int part) throws SQLException {
-      Piece piece = given.pieces.get(part);
+    private boolean isWorthAnotherGateway(SQLException failure) {
+      return !workers.hasFailed()
+          && !connections.isClosed()
+          && connections.gatewayCount() > 1
+          && (Gateways.isGatewayTrouble(failure)
+              || ServerError.is(failure, SqlState.UNAVAILABLE) && connections.review());
+    }
+
+    private void reconnect() throws SQLException {
+      connection.close();
+      connection = connect(List.of());
+    }
+
+    private void copy(Job given, Try<WireConnection> own, boolean isRepeat) throws SQLException {
+      Piece piece = given.pieces.get(own.part);
+      int turns = isRepeat ? 0 : 1;
       // A COPY that began before its turn could run into the idle timeout.
-      given.senders.acquireUninterruptibly();
+      if (turns > 0) {
+        given.senders.acquireUninterruptibly();
+      }
       Transfers.Transfer transfer = null;
       try {
         try {
           transfer = given.transfers.of(piece, connection);
-          var _ =
-              connection.beginCopy(
-                  "SET write_part = "
-                      + part
-                      + "; "
-                      + given.setUp
-                      + transfer.form().statement(given.table));
-          given.digests.set(part, transfer.send());
+          given.parts.time(own, transfer);
+          transfer.begin(
+              "SET write_part = "
+                  + own.part
+                  + "; "
+                  + given.setUp
+                  + transfer.form().statement(given.table));
+          given.digests.set(own.part, transfer.send());
         } finally {
           if (transfer != null) {
             transfer.end();
           }
-          given.senders.release();
+          given.senders.release(turns);
         }
-        connection.endCopy();
+        transfer.finish();
       } catch (SQLException e) {
         if (transfer != null) {
           transfer.undo();

@@ -28,14 +28,18 @@ final class Transfers {
   }
 
   /** One try at one piece. */
-  final class Transfer {
+  final class Transfer implements Parts.Pace {
     private final Piece piece;
     private final WireConnection connection;
     private final boolean isChosen;
     private final boolean packs;
 
     private final AtomicLong read = new AtomicLong();
+
+    // Guarded by this.
     private long waitingNanos;
+    private long waitingSince;
+    private boolean isWaiting;
 
     private Transfer(Piece piece, WireConnection connection) {
       this.piece = piece;
@@ -48,8 +52,38 @@ final class Transfers {
       return packs ? Piece.Form.packed(piece.form().columns()) : piece.form();
     }
 
-    /** Sends the data of a COPY of that form, and returns the piece's digest. */
+    /** Begins a COPY of that form. */
+    void begin(String sql) throws SQLException {
+      setWaiting(true);
+      var _ = connection.beginCopy(sql);
+      setWaiting(false);
+    }
+
+    /** Waits until the data is on the nodes. */
+    void finish() throws SQLException {
+      setWaiting(true);
+      connection.endCopy();
+    }
+
+    private synchronized void setWaiting(boolean waits) {
+      waitingNanos = waitedNanos();
+      waitingSince = System.nanoTime();
+      isWaiting = waits;
+    }
+
+    @Override
+    public synchronized long waitedNanos() {
+      return waitingNanos + (isWaiting ? System.nanoTime() - waitingSince : 0);
+    }
+
+    @Override
+    public long readBytes() {
+      return read.get();
+    }
+
+    /** Sends the data, and returns the piece's digest. */
     long send() throws SQLException {
+      long waitedBefore = waitedNanos();
       long began = System.nanoTime();
       long digest;
       if (packs) {
@@ -60,7 +94,7 @@ final class Transfers {
         digest = piece.send(this::write, this::count);
       }
       if (isChosen) {
-        choice.sent(packs, read.get(), System.nanoTime() - began, waitingNanos);
+        choice.sent(packs, read.get(), System.nanoTime() - began, waitedNanos() - waitedBefore);
       }
       return digest;
     }
@@ -78,9 +112,9 @@ final class Transfers {
     }
 
     private void write(ByteBuffer data) throws SQLException {
-      long began = System.nanoTime();
+      setWaiting(true);
       connection.copy(data);
-      waitingNanos += System.nanoTime() - began;
+      setWaiting(false);
     }
 
     private void count(long bytes) {
