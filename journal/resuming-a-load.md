@@ -60,5 +60,5 @@ We did not separate a frozen one's time into noticing and sending. The loader wa
 
 ## What is left
 
-A compressed file, or one that is read cell by cell, is a single piece, and is sent again whole. A write whose owner dies after its last piece, or is not moved within the five seconds
-that the catalog waits, starts over.
+A compressed file, or one that is read cell by cell, is a single piece, and is sent again whole. A write that is not moved within the five seconds
+that the catalog waits starts over. [Later work](slow-gateways-in-a-load.md) replaced the quick cut.
