@@ -201,6 +201,7 @@ final class Appender extends LogAppenderBase {
     unanswered = null;
     failures = 0;
     follower.updateLastRpcResponseTime();
+    rpc.noteHeld(request, reply);
     switch (reply.getResult()) {
       case SUCCESS -> {
         if (count > 0) {

@@ -73,6 +73,7 @@ public final class CatalogMember implements AutoCloseable {
     serve(MemberMethods.DAMAGE, _ -> lifecycle.status().damage());
     serve(CatalogMethods.VOTERS, _ -> lifecycle.voters().names());
     serve(MemberMethods.RAISE_TERM, raise -> lifecycle.raiseTerm(raise).inFormat(Format.written()));
+    serve(MemberMethods.NEW_RUN, lifecycle::hear);
     serve(MemberMethods.EXPORT, this::export);
     serve(MemberMethods.PIECE, exports::piece);
     serve(MemberMethods.SEGMENT, lifecycle::segment);

@@ -28,9 +28,10 @@ import org.slf4j.LoggerFactory;
  * every start assumes that the member has forgotten votes that it cast and entries that it
  * acknowledged.
  *
- * <p>There are three ways through, and {@code docs/start-gate.md} argues each: a leader commits a
- * new entry without this member, every other member and spare says how far it has got, or, if the
- * operator allows it, all but a few do so behind a {@link TermFence}.
+ * <p>There are four ways through, and {@code docs/start-gate.md} argues each: a leader commits a
+ * new entry without this member, its {@link RunMemory} says what it must not forget, every other
+ * member and spare says how far it has got, or, if the operator allows it, all but a few do so
+ * behind a {@link TermFence}.
  */
 final class Gate {
   private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
@@ -50,7 +51,14 @@ final class Gate {
 
   /** What a member is to do, unless it must wait. */
   sealed interface Verdict {
-    record Start(RaftImage image) implements Verdict {}
+    /**
+     * It is to start Raft.
+     *
+     * @param answering the addresses of the others that have answered
+     * @param isVouchedFor its memory is known to be that of its last run
+     */
+    record Start(RaftImage image, Collection<String> answering, boolean isVouchedFor)
+        implements Verdict {}
 
     /**
      * It is a spare.
@@ -78,10 +86,10 @@ final class Gate {
    * @throws IsochronException {@code BAD_CONFIGURATION} if the others are of another cluster;
    *     otherwise what the member has to wait for
    */
-  Verdict pass(MemberStatus own, @Nullable RaftImage stored) {
-    Verdict verdict = decide(own, stored);
-    if (stored != null && verdict instanceof Verdict.Start(RaftImage image)) {
-      requireKept(stored, image);
+  Verdict pass(MemberStatus own, @Nullable RaftImage stored, RunMemory.@Nullable Mark mark) {
+    Verdict verdict = decide(own, stored, mark);
+    if (stored != null && verdict instanceof Verdict.Start start) {
+      requireKept(stored, start.image());
     }
     return verdict;
   }
@@ -119,19 +127,50 @@ final class Gate {
         && catalog.lastSharedIndex(committed.lineage()) < committed.index();
   }
 
-  private Verdict decide(MemberStatus own, @Nullable RaftImage stored) {
+  private Verdict decide(
+      MemberStatus own, @Nullable RaftImage stored, RunMemory.@Nullable Mark mark) {
     Map<String, String> known = own.acquaintances();
     everSpares.forEach(known::putIfAbsent);
     Map<String, MemberStatus> others = peers.survey(known.values());
     others.values().removeIf(status -> status.name().equals(self));
     introduce(own, others);
 
+    RunMemory.Mark vouched = mark != null && isVouchedFor(mark, own, others.values()) ? mark : null;
     for (Map.Entry<String, MemberStatus> other : others.entrySet()) {
-      if (other.getValue().leads() && mayCommit(other.getValue(), others.values())) {
-        return behindLeader(own, stored, other.getKey(), other.getValue());
+      MemberStatus leader = other.getValue();
+      if (leader.leads()
+          && mayCommit(leader, others.values())
+          && (vouched == null || canElect(leader.requireLog().voters(), others.values()))) {
+        return behindLeader(own, stored, others, other.getKey(), vouched != null);
       }
     }
-    return withoutLeader(own, stored, others);
+    return withoutLeader(own, stored, others, vouched);
+  }
+
+  /**
+   * Whether the mark is that of this member's last run, by the word of members that run and make a
+   * majority with it, and whether a log that reaches the mark is at hand.
+   */
+  private boolean isVouchedFor(
+      RunMemory.Mark mark, MemberStatus own, Collection<MemberStatus> others) {
+    MemberStatus best =
+        MemberStatus.best(Stream.concat(Stream.of(own), others.stream()).toList()).orElse(null);
+    if (best == null
+        || !mark.clusterId().equals(best.clusterId())
+        || best.requireLog().last().isBefore(mark.last())) {
+      return false;
+    }
+    Voters voters = best.requireLog().voters();
+    Set<String> vouching =
+        others.stream()
+            .filter(it -> it.lastRuns().containsKey(self))
+            .filter(it -> mark.run().continues(requireNonNull(it.lastRuns().get(self))))
+            .filter(it -> it.requireLog().voters().hasSameMembers(voters))
+            .map(MemberStatus::name)
+            .collect(Collectors.toSet());
+    return !vouching.isEmpty()
+        && voters.all().containsKey(self)
+        && voters.names().carries(it -> it.equals(self) || vouching.contains(it));
   }
 
   /** The others would never ask a member that joined after their disks were copied. */
@@ -160,7 +199,12 @@ final class Gate {
    * An entry committed since this member stopped outranks every vote that it may have forgotten.
    */
   private Verdict behindLeader(
-      MemberStatus own, @Nullable RaftImage stored, String address, MemberStatus leader) {
+      MemberStatus own,
+      @Nullable RaftImage stored,
+      Map<String, MemberStatus> others,
+      String address,
+      boolean isVouchedFor) {
+    MemberStatus leader = requireNonNull(others.get(address));
     if (own.clusterId() != null && !own.clusterId().equals(leader.clusterId())) {
       throw SqlState.BAD_CONFIGURATION.error(
           "the data of %s belongs to cluster %s, but %s leads cluster %s; give it its own data folder or an empty one"
@@ -180,14 +224,23 @@ final class Gate {
       throw waiting(
           "%s to be stopped: it leads a catalog from before a recovery".formatted(leader.name()));
     }
-    return new Verdict.Start(copy.inTermAtLeast(own.term()));
+    return new Verdict.Start(copy.inTermAtLeast(own.term()), others.keySet(), isVouchedFor);
   }
 
   private Verdict withoutLeader(
-      MemberStatus own, @Nullable RaftImage stored, Map<String, MemberStatus> others) {
+      MemberStatus own,
+      @Nullable RaftImage stored,
+      Map<String, MemberStatus> others,
+      RunMemory.@Nullable Mark vouched) {
     Census census = count(own, stored, others);
     if (requireNonNull(lastRoll).spares().containsKey(self)) {
       return new Verdict.StandBy(false);
+    }
+    if (vouched != null) {
+      LOG.info(
+          "{} knows from memory how far it had gone, and needs no word of {}", self, census.silent);
+      return new Verdict.Start(
+          census.best.inTermAtLeast(Math.max(census.term, vouched.term())), others.keySet(), true);
     }
     Voters voters = census.log.voters();
     if (fence.isDue(mayStartWithout(census) && !canElect(voters, others.values()))) {
@@ -195,7 +248,7 @@ final class Gate {
           count(own, stored, fence.raise(census.best.clusterId(), voters, census.term, others));
       if (fenced.log.voters().hasSameMembers(voters) && mayStartWithout(fenced)) {
         LOG.warn("{} starts without {}, which has not answered", self, fenced.silent);
-        return new Verdict.Start(fenced.best.inTermAtLeast(fenced.term));
+        return new Verdict.Start(fenced.best.inTermAtLeast(fenced.term), others.keySet(), false);
       }
     }
     if (!census.silent.isEmpty()) {
@@ -210,7 +263,7 @@ final class Gate {
           "`cluster recover`: %s have lost their data, and may have held deltas that no other member has"
               .formatted(census.empty));
     }
-    return new Verdict.Start(census.best.inTermAtLeast(census.term));
+    return new Verdict.Start(census.best.inTermAtLeast(census.term), others.keySet(), false);
   }
 
   private IsochronException waitingFor(Set<String> silent) {

@@ -4,6 +4,7 @@ import io.isochron.catalog.history.History;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.raft.MemberMethods.SegmentOf;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -11,6 +12,7 @@ import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -74,6 +76,9 @@ final class MemberLifecycle implements AutoCloseable {
   private final RaftFolder folder;
   private final Consumer<RatisLog> onRun;
   private final Demotion demotion;
+  private final BootPage page;
+  private final RunMemory memory;
+  private final Vouching vouching;
   private final CompletableFuture<UUID> clusterId = new CompletableFuture<>();
 
   /** Held to change the phase or the disk. */
@@ -84,6 +89,9 @@ final class MemberLifecycle implements AutoCloseable {
 
   private volatile Phase phase;
   private volatile boolean standsBy;
+
+  /** The others have been told of this process, and its memory has all that it has done. */
+  private volatile boolean isAnnounced;
 
   /** The highest term that a fence has given this member at its gate. */
   private volatile long leastTerm;
@@ -109,6 +117,9 @@ final class MemberLifecycle implements AutoCloseable {
     listed = new ConcurrentSkipListMap<>(settings.listed());
     demotion = new Demotion(peers, settings.listed().values(), this::leave);
     phase = Waiting.with(folder.read());
+    page = BootPage.open(settings, RunMemory.BYTES);
+    memory = new RunMemory(page.memory());
+    vouching = new Vouching(peers, this::log);
   }
 
   /** Passes the gate in the background. */
@@ -151,7 +162,7 @@ final class MemberLifecycle implements AutoCloseable {
       throw notRunning();
     }
     return switch (phase) {
-      case Running(RatisLog log) -> log.status();
+      case Running(RatisLog log) -> log.status().withRuns(memory.own(), vouching.lastRuns(log));
       case Waiting waiting -> status(waiting);
       case Silent _ -> throw notRunning();
     };
@@ -166,7 +177,13 @@ final class MemberLifecycle implements AutoCloseable {
         false,
         waitingFor,
         new TreeMap<>(listed),
-        waiting.stored().lostThrough());
+        waiting.stored().lostThrough(),
+        memory.own(),
+        Map.of());
+  }
+
+  MemberMethods.Told hear(MemberMethods.NewRun news) {
+    return vouching.hear(name(), news);
   }
 
   void meet(CatalogMethods.Introduction introduction) {
@@ -194,6 +211,7 @@ final class MemberLifecycle implements AutoCloseable {
             if (now.log() != null) {
               folder.raiseTerm(raise.clusterId(), raise.term());
             }
+            memory.noteTerm(raise.term());
             leastTerm = raise.term();
           }
         });
@@ -216,7 +234,10 @@ final class MemberLifecycle implements AutoCloseable {
     while (phase instanceof Waiting waiting) {
       try {
         switch (pass(gate, waiting)) {
-          case Gate.Verdict.Start(RaftImage image) -> exclusively(() -> run(waiting, image));
+          case Gate.Verdict.Start start -> {
+            announce(waiting, start);
+            exclusively(() -> run(waiting, start.image()));
+          }
           case Gate.Verdict.StandBy(boolean mayForget) -> {
             exclusively(() -> standBy(waiting, mayForget));
             scheduler.sleep(BETWEEN_STANDBY_LOOKS);
@@ -238,14 +259,38 @@ final class MemberLifecycle implements AutoCloseable {
   /** The gate comes first, because a leader's state has no long log and so needs less room. */
   private Gate.Verdict pass(Gate gate, Waiting waiting) {
     try {
-      return gate.pass(status(waiting), waiting.stored().image());
+      return gate.pass(status(waiting), waiting.stored().image(), memory.mark());
     } catch (IsochronException e) {
       if (waiting.resumable() == null || isFinal(e)) {
         throw e;
       }
       LOG.debug("{} need not wait for: {}", settings.name(), e.getMessage());
-      return new Gate.Verdict.Start(waiting.resumable());
+      return new Gate.Verdict.Start(waiting.resumable(), List.of(), false);
     }
+  }
+
+  /** Leaves too few members that would vouch for an earlier run in another memory. */
+  @SuppressWarnings("ReferenceEquality") // Any change of phase voids the attempt.
+  private void announce(Waiting attempted, Gate.Verdict.Start start) {
+    if (isAnnounced) {
+      return;
+    }
+    exclusively(
+        () -> {
+          if (phase == attempted && start.isVouchedFor()) {
+            memory.continueSeries();
+          } else if (phase == attempted) {
+            memory.beginSeries();
+          }
+        });
+    if (Format.written() >= 5) {
+      vouching.announce(name(), start);
+    }
+  }
+
+  private void forgetRuns() {
+    memory.forget();
+    isAnnounced = false;
   }
 
   private static boolean isFinal(IsochronException refusal) {
@@ -260,6 +305,8 @@ final class MemberLifecycle implements AutoCloseable {
     }
     standsBy = false;
     RaftImage image = passed.inTermAtLeast(leastTerm);
+    memory.startFrom(image);
+    isAnnounced = true;
     Replica replica = restore(image);
     folder.replace(image);
     phase = new Silent();
@@ -272,6 +319,7 @@ final class MemberLifecycle implements AutoCloseable {
               image.snapshot(),
               replica,
               (file, from) -> fetchSegment(image, file, from),
+              memory,
               network,
               scheduler,
               cause -> scheduler.start(() -> backToGate(cause)),
@@ -283,6 +331,7 @@ final class MemberLifecycle implements AutoCloseable {
     onRun.accept(log);
     phase = new Running(log);
     demotion.watch(log);
+    vouching.watch(log);
     LOG.info(
         "{} starts Raft in term {} at entry {}, with voters {}",
         settings.name(),
@@ -301,6 +350,7 @@ final class MemberLifecycle implements AutoCloseable {
     standsBy = true;
     waitingFor = "a member to replace, as a spare";
     if (phase == attempted && mayForget && attempted.stored().clusterId() != null) {
+      forgetRuns();
       folder.clear();
       phase = Waiting.with(folder.read());
     }
@@ -377,6 +427,7 @@ final class MemberLifecycle implements AutoCloseable {
 
   /** Under the lock, leaves this member as if it had been restarted, and in need of every other. */
   void sendToGate() {
+    forgetRuns();
     if (phase instanceof Running(RatisLog log)) {
       stopRaft(log, Duration.ZERO, false);
     } else if (phase instanceof Waiting waiting) {
@@ -401,6 +452,7 @@ final class MemberLifecycle implements AutoCloseable {
 
   /** Under the lock and at the gate, replaces the folder. */
   void store(RaftImage seed) {
+    forgetRuns();
     folder.replace(seed);
     phase = Waiting.with(RaftFolder.Contents.of(seed));
   }
@@ -428,6 +480,7 @@ final class MemberLifecycle implements AutoCloseable {
           if (last instanceof Running(RatisLog log)) {
             log.close();
           }
+          page.close();
         });
   }
 }

@@ -6,6 +6,7 @@ import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.Piece;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.run.Done;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
@@ -37,6 +38,10 @@ final class MemberMethods {
   /** Has a member store a term, unless it has a later one, and then say how far it has got. */
   static final Method<RaiseTerm, MemberStatus> RAISE_TERM =
       Method.of("member.raise-term", Lane.CONTROL, RaiseTerm.class, MemberStatus.class);
+
+  /** Has a member stop vouching for the caller's earlier runs. From version 5 on. */
+  static final Method<NewRun, Told> NEW_RUN =
+      Method.of("member.new-run", Lane.CONTROL, NewRun.class, Told.class);
 
   static final Method<Form, Done> FORM =
       Method.of("member.form", Lane.CONTROL, Form.class, Done.class);
@@ -97,6 +102,13 @@ final class MemberMethods {
   record Digests(int release, Map<Long, Long> byIndex) {}
 
   record RaiseTerm(UUID clusterId, String sender, long term) {}
+
+  /** A member is about to start Raft, and cannot reach those at these addresses itself. */
+  @Since(5)
+  record NewRun(String member, List<String> passOnTo) {}
+
+  @Since(5)
+  record Told(Set<String> members) {}
 
   record SegmentOf(UUID clusterId, History.File file, int from) {}
 

@@ -4,6 +4,7 @@ import io.isochron.catalog.history.History;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a catalog member needs to start.
@@ -16,6 +17,7 @@ import java.util.Map;
  * @param replaceAfter how long another member may be away before a spare takes its vote
  * @param startsWithMemberAbsent whether it may bet that at most one disk is old, and so pass its
  *     gate behind a {@link TermFence}
+ * @param bootMemory a file system in memory for its {@link BootPage}, if it is to have one
  */
 public record MemberSettings(
     String name,
@@ -24,7 +26,8 @@ public record MemberSettings(
     int snapshotEntries,
     int segmentDeltas,
     Duration replaceAfter,
-    boolean startsWithMemberAbsent) {
+    boolean startsWithMemberAbsent,
+    @Nullable Path bootMemory) {
   public MemberSettings(
       String name,
       Map<String, String> listed,
@@ -32,6 +35,13 @@ public record MemberSettings(
       Duration replaceAfter,
       boolean startsWithMemberAbsent) {
     this(
-        name, listed, folder, 10_000, History.SEGMENT_DELTAS, replaceAfter, startsWithMemberAbsent);
+        name,
+        listed,
+        folder,
+        10_000,
+        History.SEGMENT_DELTAS,
+        replaceAfter,
+        startsWithMemberAbsent,
+        BootPage.USUAL_PLACE);
   }
 }

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor why its Raft has not started; null once it has
  * @param listed as in its {@link MemberSettings}, and at its gate those that others have introduced
  * @param lostThrough how far its log reached at least, if damage has shortened it
+ * @param run null until this process has been cleared to start Raft
+ * @param lastRuns what it vouches for, by member; see {@link Vouching}
  */
 public record MemberStatus(
     String name,
@@ -28,7 +30,9 @@ public record MemberStatus(
     boolean leads,
     @Nullable String waitingFor,
     Map<String, String> listed,
-    @Since(4) @Nullable Position lostThrough) {
+    @Since(4) @Nullable Position lostThrough,
+    @Since(5) RunMemory.@Nullable Run run,
+    @Since(5) Map<String, RunMemory.Run> lastRuns) {
 
   /**
    * Where a log ends.
@@ -62,7 +66,13 @@ public record MemberStatus(
    * As the cluster's version can send it. Version 3 cannot call a log damaged, so it shows none.
    */
   MemberStatus inFormat(int format) {
-    return format >= 4 || lostThrough == null ? this : with(new Damage(null, null));
+    MemberStatus sent = format >= 5 ? this : withRuns(null, Map.of());
+    return format >= 4 || lostThrough == null ? sent : sent.with(new Damage(null, null));
+  }
+
+  MemberStatus withRuns(RunMemory.@Nullable Run own, Map<String, RunMemory.Run> others) {
+    return new MemberStatus(
+        name, clusterId, term, log, leads, waitingFor, listed, lostThrough, own, others);
   }
 
   /** What {@link #inFormat} may leave out. */
@@ -74,7 +84,16 @@ public record MemberStatus(
 
   MemberStatus with(Damage damage) {
     return new MemberStatus(
-        name, clusterId, term, damage.log, leads, waitingFor, listed, damage.lostThrough);
+        name,
+        clusterId,
+        term,
+        damage.log,
+        leads,
+        waitingFor,
+        listed,
+        damage.lostThrough,
+        run,
+        lastRuns);
   }
 
   Log requireLog() {

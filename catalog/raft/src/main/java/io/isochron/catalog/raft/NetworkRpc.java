@@ -21,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -121,6 +122,8 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   private final ElectionTimeouts pace;
   private final PatientVotes votes;
   private final Beacon beacon;
+  private final RunMemory memory;
+  private final AtomicLong lastChangeOfVoters = new AtomicLong();
   private final VoteCount voteCount;
   private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
@@ -141,6 +144,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
       ElectionTimeouts pace,
       PatientVotes votes,
       Beacon beacon,
+      RunMemory memory,
       VoteCount voteCount,
       BooleanSupplier isStopped) {
     this.network = network;
@@ -150,6 +154,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
     this.pace = pace;
     this.votes = votes;
     this.beacon = beacon;
+    this.memory = memory;
     this.voteCount = voteCount;
     appends = new Appends(machine);
     inbox = new Inbox(isStopped);
@@ -181,6 +186,29 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
     return until != null && !until.hasPassed();
   }
 
+  long lastChangeOfVoters() {
+    return lastChangeOfVoters.get();
+  }
+
+  private void noteChangesOfVoters(AppendEntriesRequestProto request) {
+    for (LogEntryProto entry : request.getEntriesList()) {
+      if (entry.getConfigurationEntry().getOldPeersCount() > 0) {
+        lastChangeOfVoters.accumulateAndGet(entry.getIndex(), Math::max);
+      }
+    }
+  }
+
+  /**
+   * Before a follower sends its reply, and before a leader counts it. The leader's own log counts
+   * only together with a follower's.
+   */
+  void noteHeld(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
+    if (reply.getResult() == AppendResult.SUCCESS && request.getEntriesCount() > 0) {
+      LogEntryProto last = request.getEntriesList().getLast();
+      memory.noteHeld(new Position(last.getTerm(), last.getIndex()));
+    }
+  }
+
   Parameters asParameters() {
     Parameters parameters = new Parameters();
     parameters.put(getRpcType().name(), this, NetworkRpc.class);
@@ -208,7 +236,13 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
     serve(VOTE, request -> takeVote(raft, request));
     network.serve(APPEND.method(), bytes -> takeAppend(raft, parse(APPEND.request(), bytes)));
     serve(STAND, raft::startLeaderElection);
-    serve(INSTALL, request -> installs.take(raft, request));
+    serve(
+        INSTALL,
+        request -> {
+          lastChangeOfVoters.accumulateAndGet(
+              request.getSnapshotChunk().getTermIndex().getIndex(), Math::max);
+          return installs.take(raft, request);
+        });
   }
 
   private RequestVoteReplyProto takeVote(RaftServer raft, RequestVoteRequestProto request)
@@ -251,11 +285,13 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
         () -> {
           abandonBallotsBefore(term + 1);
           installs.discardLeftovers(); // A leader sends no append during a transfer.
+          noteChangesOfVoters(request);
           long began = System.nanoTime();
           return appends
               .take(raft, request)
               .thenApply(
                   reply -> {
+                    noteHeld(request, reply);
                     pace.appended(began);
                     followedTerm = reply.getTerm();
                     if (reply.getResult() == AppendResult.SUCCESS
@@ -369,6 +405,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   }
 
   private CompletableFuture<byte[]> sendAppend(AppendEntriesRequestProto request) {
+    noteChangesOfVoters(request);
     for (LogEntryProto entry : request.getEntriesList()) {
       beacon.showLogged(entry.getIndex());
       if (entry.hasConfigurationEntry()) {

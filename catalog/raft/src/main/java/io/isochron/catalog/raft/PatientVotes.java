@@ -1,12 +1,12 @@
 package io.isochron.catalog.raft;
 
-import io.isochron.catalog.wire.Beacon;
 import io.isochron.core.run.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.server.storage.RaftStorageMetadataFile;
 import org.slf4j.Logger;
@@ -22,7 +22,7 @@ final class PatientVotes {
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
 
   private final Scheduler scheduler;
-  private final Beacon beacon;
+  private final LongConsumer beforeTerm;
   private final BooleanSupplier isStopped;
   private final Consumer<Throwable> failed;
   private final ReentrantLock writing = new ReentrantLock();
@@ -30,9 +30,12 @@ final class PatientVotes {
   private volatile boolean waiting;
 
   PatientVotes(
-      Scheduler scheduler, Beacon beacon, BooleanSupplier isStopped, Consumer<Throwable> failed) {
+      Scheduler scheduler,
+      LongConsumer beforeTerm,
+      BooleanSupplier isStopped,
+      Consumer<Throwable> failed) {
     this.scheduler = scheduler;
-    this.beacon = beacon;
+    this.beforeTerm = beforeTerm;
     this.isStopped = isStopped;
     this.failed = failed;
   }
@@ -51,7 +54,7 @@ final class PatientVotes {
 
       @Override
       public void persist(RaftStorageMetadata vote) throws IOException {
-        beacon.showTerm(vote.getTerm());
+        beforeTerm.accept(vote.getTerm());
         try {
           while (!tryToPersist(file, vote)) {
             scheduler.sleep(BETWEEN_TRIES);

@@ -41,6 +41,13 @@ record Peers(Network network, Scheduler scheduler) {
     return askAll(addresses, MemberMethods.RAISE_TERM, raise, TRANSFER.dividedBy(2));
   }
 
+  /** Each asks a question before it answers, and another if it passes the news on. */
+  Collection<MemberMethods.Told> tellOfRun(
+      Collection<String> addresses, MemberMethods.NewRun news) {
+    Duration timeout = QUESTION.multipliedBy(news.passOnTo().isEmpty() ? 2 : 4);
+    return askAll(addresses, MemberMethods.NEW_RUN, news, timeout).values();
+  }
+
   private <Q, R> Map<String, R> askAll(
       Collection<String> addresses, Method<Q, R> method, Q request, Duration timeout) {
     Map<String, CompletableFuture<R>> asked = new TreeMap<>();

@@ -110,6 +110,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
       Snapshot start,
       Replica replica,
       History.Source history,
+      RunMemory memory,
       Network network,
       Scheduler scheduler,
       Consumer<Throwable> onBadDisk,
@@ -138,7 +139,15 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     installs =
         new Installs(
             machine, new LocalDisk(folder.resolve(RaftStorageDirectory.TMP_DIR_NAME), clusterId));
-    PatientVotes votes = new PatientVotes(scheduler, beacon, stopped::get, this::fail);
+    PatientVotes votes =
+        new PatientVotes(
+            scheduler,
+            term -> {
+              beacon.showTerm(term);
+              memory.noteTerm(term);
+            },
+            stopped::get,
+            this::fail);
     rpc =
         new NetworkRpc(
             network,
@@ -148,6 +157,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
             pace,
             votes,
             beacon,
+            memory,
             new VoteCount(settings.name(), this::fail),
             stopped::get);
     try {
@@ -497,6 +507,11 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     return division.getMemberId().getGroupId();
   }
 
+  /** Rises before this member's voters change, and perhaps at other times. */
+  long lastChangeOfVoters() {
+    return rpc.lastChangeOfVoters();
+  }
+
   Voters voters() {
     return installs.voters(division);
   }
@@ -586,7 +601,9 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
         isLeader() && hearsMajority(),
         null,
         listed,
-        null);
+        null,
+        null,
+        Map.of());
   }
 
   /** This member's Raft state at one moment. May wait for the disk. */

@@ -95,6 +95,26 @@ class GateModelTest {
         .isEqualTo(LOST);
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"AS_BUILT", "CLONED_MEMORY"})
+  void aMemberThatGoesByItsMemoryLosesNothing(MemoryModel.Design design) {
+    ModelChecker.Result result =
+        ModelChecker.check(MemoryModel.start(design, 3, Integer.getInteger("restarts", 2)));
+
+    assertThat(result.counterexample()).isEmpty();
+    assertThat(result.states()).isGreaterThan(10_000);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"AS_BUILT", "CLONED_MEMORY"})
+  void theSearchFindsAMemoryThatProvesTooLittle(MemoryModel.Design design) {
+    assertThat(ModelChecker.check(MemoryModel.start(design, 3, 2)).counterexample())
+        .last()
+        .isIn(LOST, SPLIT);
+  }
+
   private static String endOf(GateModel start, String... steps) {
     List<String> script = List.of(String.join(", ", steps).split(", "));
     return ModelChecker.check(start, script).counterexample().getLast();

@@ -170,7 +170,9 @@ class LogFilesTest {
             false,
             "",
             Map.of(),
-            new Position(2, 4));
+            new Position(2, 4),
+            null,
+            Map.of());
 
     assertThat(damaged.inFormat(3).hasLostBeyond(START)).isTrue();
     assertThat(damaged.inFormat(3).with(damaged.damage())).isEqualTo(damaged);

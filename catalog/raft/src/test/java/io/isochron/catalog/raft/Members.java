@@ -149,6 +149,7 @@ final class Members implements AutoCloseable {
   private volatile String lookingUpAt;
   private final Run operator;
   private boolean startsWithOneAbsent;
+  private final Map<String, Path> memories = new ConcurrentHashMap<>();
   private final Map<String, String> zones = new ConcurrentHashMap<>();
   private volatile BiPredicate<Method<?, ?>, Object> spared = (_, _) -> false;
 
@@ -233,6 +234,11 @@ final class Members implements AutoCloseable {
     return this;
   }
 
+  /** From its next start a member has this memory. Without one, each start is as after a reboot. */
+  void giveMemory(String name, Path place) {
+    memories.put(name, place);
+  }
+
   Scheduler scheduler() {
     return operator.scheduler;
   }
@@ -277,7 +283,8 @@ final class Members implements AutoCloseable {
                 snapshotEntries,
                 segmentDeltas,
                 Duration.ofSeconds(1),
-                startsWithOneAbsent),
+                startsWithOneAbsent,
+                memories.get(name)),
             run,
             run.scheduler);
   }

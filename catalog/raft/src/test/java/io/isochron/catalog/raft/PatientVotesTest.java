@@ -2,7 +2,6 @@ package io.isochron.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isochron.catalog.wire.Beacon;
 import io.isochron.core.run.SystemScheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +57,7 @@ class PatientVotesTest {
       throws Exception {
     try (SystemScheduler scheduler = new SystemScheduler(1, _ -> steps.add("halt"))) {
       PatientVotes votes =
-          new PatientVotes(scheduler, Beacon.NONE, () -> false, _ -> steps.add("fail"));
+          new PatientVotes(scheduler, _ -> {}, () -> false, _ -> steps.add("fail"));
       List<FutureTask<Void>> both = List.of(begin(votes, 5), begin(votes, second));
       sync.complete(null);
       for (FutureTask<Void> vote : both) {
