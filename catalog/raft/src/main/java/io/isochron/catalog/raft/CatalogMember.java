@@ -100,6 +100,7 @@ public final class CatalogMember implements AutoCloseable {
         .awaiting(format2Doubts)
         .serve(network);
     SlowDiskWatch.start(log, scheduler);
+    new LeaderWatch(log, peers).start();
     Spares spares = new Spares(log, peers, clock, settings.replaceAfter());
     serve(MemberMethods.SPARES, _ -> spares.standingBy());
     spares.start();

@@ -43,6 +43,10 @@ final class MemberMethods {
   static final Method<NewRun, Told> NEW_RUN =
       Method.of("member.new-run", Lane.CONTROL, NewRun.class, Told.class);
 
+  /** Answered at once by a member whose Raft runs. From version 5 on. */
+  static final Method<Done, Pulse> PULSE =
+      Method.of("member.pulse", Lane.CONTROL, Done.class, Pulse.class);
+
   static final Method<Form, Done> FORM =
       Method.of("member.form", Lane.CONTROL, Form.class, Done.class);
 
@@ -109,6 +113,15 @@ final class MemberMethods {
 
   @Since(5)
   record Told(Set<String> members) {}
+
+  /**
+   * For a {@link LeaderWatch}.
+   *
+   * @param missesLeaderAt where its log ends, if its leader has been silent for too long
+   * @param lostPercent the most of its {@link LostTime}
+   */
+  @Since(5)
+  record Pulse(long term, boolean leads, @Nullable Position missesLeaderAt, int lostPercent) {}
 
   record SegmentOf(UUID clusterId, History.File file, int from) {}
 

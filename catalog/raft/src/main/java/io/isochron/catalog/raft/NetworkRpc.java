@@ -133,6 +133,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   private final Inbox inbox;
 
   private volatile @Nullable RaftServer server;
+  private volatile long appendedAt = System.nanoTime();
   private volatile long followedTerm = -1;
   private volatile @Nullable Deadline levelUntil;
 
@@ -266,20 +267,42 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
     RaftServer raft = requireNonNull(server);
     RequestVoteRequestProto request =
         RequestVoteRequestProto.newBuilder()
-            .setServerRequest(
-                RaftRpcRequestProto.newBuilder()
-                    .setRequestorId(candidate.getPeerId().toByteString())
-                    .setReplyId(raft.getId().toByteString())
-                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(candidate.getGroupId())))
+            .setServerRequest(from(candidate))
             .setCandidateTerm(term)
             .build();
     return inbox.handle(false, () -> CompletableFuture.completedFuture(takeVote(raft, request)));
+  }
+
+  /** Gives Ratis the message with which that leader would have handed over. */
+  CompletableFuture<?> standInPlaceOf(RaftGroupMemberId leader, Position last) {
+    RaftServer raft = requireNonNull(server);
+    StartLeaderElectionRequestProto request =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(from(leader))
+            .setLeaderLastEntry(last.toTermIndex().toProto())
+            .build();
+    return inbox.handle(
+        false, () -> CompletableFuture.completedFuture(raft.startLeaderElection(request)));
+  }
+
+  private RaftRpcRequestProto.Builder from(RaftGroupMemberId sender) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(sender.getPeerId().toByteString())
+        .setReplyId(requireNonNull(server).getId().toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(sender.getGroupId()));
+  }
+
+  long appendedAt() {
+    return appendedAt;
   }
 
   /** In a term that this member already follows, Ratis only queues the entries for its disk. */
   private CompletableFuture<byte[]> takeAppend(RaftServer raft, AppendEntriesRequestProto request) {
     long term = request.getLeaderTerm();
     request.getEntriesList().forEach(entry -> beacon.showLogged(entry.getIndex()));
+    if (term >= followedTerm) {
+      appendedAt = System.nanoTime();
+    }
     return inbox.handle(
         term == followedTerm && !votes.isWaiting() && !installs.mayHaveLeftovers(),
         () -> {

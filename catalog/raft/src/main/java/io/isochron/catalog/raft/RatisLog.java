@@ -393,6 +393,27 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
         rpc.standWithoutLog(RaftGroupMemberId.valueOf(RaftPeerId.valueOf(sender), group()), term));
   }
 
+  /** Begins an election without the usual trial, unless this member has left that leader's term. */
+  CompletableFuture<?> standInPlaceOf(String leader) {
+    return rpc.standInPlaceOf(
+        RaftGroupMemberId.valueOf(RaftPeerId.valueOf(leader), group()), lastPosition());
+  }
+
+  /** The member that this one follows, or itself from the moment of its election. */
+  @Nullable String leader() {
+    RaftPeerId leader = division.getInfo().getLeaderId();
+    return leader == null ? null : leader.toString();
+  }
+
+  /** When a leader's append last arrived, by {@link System#nanoTime}. */
+  long appendedAt() {
+    return rpc.appendedAt();
+  }
+
+  Position lastPosition() {
+    return whileOpen(this::last);
+  }
+
   /** Whether the catalog could count on this member for its majority now. */
   boolean takesPart() {
     return isLeader() || rpc.keepsUp() && !stopped.get() && !machine.isReloading();
@@ -592,7 +613,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   /** May wait for Ratis's locks. The term is read last, so it is never behind the log. */
   MemberStatus status() {
-    Position last = whileOpen(this::last);
+    Position last = lastPosition();
     return new MemberStatus(
         name(),
         replica.clusterId(),

@@ -24,6 +24,7 @@ import io.isochron.core.error.Failure;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.Signal;
@@ -183,6 +184,14 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     follower.guard(boot);
     timeSearch.serve();
     Lookouts.serve(network, beacons);
+    network.serve(
+        CatalogMethods.ELECTED,
+        elected -> {
+          if (elected.clusterId().equals(found)) {
+            link.confirm(elected.member(), found, feed.state());
+          }
+          return CompletableFuture.completedFuture(Done.DONE);
+        });
     network.serve(CatalogMethods.PREVIEW, feed::preview);
     network.serve(CatalogMethods.KNOWN, _ -> CompletableFuture.completedFuture(feed.known(found)));
     network.serve(

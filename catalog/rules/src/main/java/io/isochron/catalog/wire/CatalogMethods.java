@@ -41,6 +41,10 @@ public final class CatalogMethods {
   public static final Method<Done, Leading> LEADER =
       Method.of("catalog.leader", Lane.CONTROL, Done.class, Leading.class);
 
+  /** From a new leader to every node, from version 5 on. Only a hint. */
+  public static final Method<Leading, Done> ELECTED =
+      Method.of("catalog.elected", Lane.CONTROL, Leading.class, Done.class);
+
   /**
    * Any member says whom it knows, since the leader may be one that the caller has not heard of.
    */
