@@ -25,6 +25,9 @@ enum Case {
   MIGRATIONS(0, RandomFaults::migrations),
   RESHAPING(0, RandomFaults::reshaping),
   CATALOG_LOST(0, CatalogLoss::play),
+  DEATH_AND_RESTART(0, run -> MemberFaults.play(run, MemberFaults::deathAndRestart)),
+  LOST_LEADER(0, run -> MemberFaults.play(run, MemberFaults::lostLeader)),
+  SLOW_LEADER(0, run -> MemberFaults.play(run, MemberFaults::slowLeader)),
   REAL_ENGINES(0, RealEngines::play),
   STALLS(5_000_000, run -> new Stalls(run).measure()),
   REBUILD(10_000_000, Rebuild::measure);

@@ -340,7 +340,7 @@ public final class Rig implements AutoCloseable {
     kill(node);
   }
 
-  private long pid(String node) {
+  long pid(String node) {
     requireNoneStopped();
     return requireNonNull(cluster.pids().get(node));
   }
