@@ -161,6 +161,7 @@ public final class Wiring {
                   config.startWithMemberAbsent()),
               network,
               scheduler);
+      Runtime.getRuntime().addShutdownHook(new Thread(member::part));
       health.consult(member::trouble);
       health.dependOn(member::unfitness);
     }

@@ -18,6 +18,7 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -129,7 +130,7 @@ public final class CatalogAdmin {
    * Works out what {@link #recover} would do, and changes nothing. Refused if there is a leader.
    */
   public Recovery planRecovery() {
-    Map<String, MemberStatus> statuses = leaderless();
+    Map<String, MemberStatus> statuses = leaderless(addresses);
     MemberStatus best =
         MemberStatus.best(statuses.values())
             .orElseThrow(
@@ -194,7 +195,9 @@ public final class CatalogAdmin {
    */
   public void recover(Recovery plan, List<Node> configured, Deadline deadline) {
     Set<String> givenUp = new TreeSet<>();
-    leaderless().values().forEach(status -> givenUp.addAll(status.acquaintances().keySet()));
+    leaderless(plan.voters().values())
+        .values()
+        .forEach(status -> givenUp.addAll(status.acquaintances().keySet()));
     givenUp.removeAll(plan.voters().keySet());
     peers.callPatiently(
         requireNonNull(plan.voters().get(plan.source())),
@@ -212,11 +215,11 @@ public final class CatalogAdmin {
     persist(this::leader, deadline);
   }
 
-  private Map<String, MemberStatus> leaderless() {
+  private Map<String, MemberStatus> leaderless(Collection<String> awaited) {
     Map<String, MemberStatus> statuses = survey();
     // A command's first handshakes are slow, and a member that is late must not be taken for lost.
     Deadline deadline = peers.scheduler().deadline(SILENCE);
-    while (!statuses.keySet().containsAll(addresses) && !deadline.hasPassed()) {
+    while (!statuses.keySet().containsAll(awaited) && !deadline.hasPassed()) {
       peers.scheduler().sleep(BETWEEN_ATTEMPTS);
       statuses = survey();
     }

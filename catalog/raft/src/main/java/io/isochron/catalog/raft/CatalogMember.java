@@ -18,6 +18,7 @@ import io.isochron.core.run.Linux;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,8 @@ import java.util.function.Supplier;
  * other nodes. With an empty folder it waits for a bootstrap, or for a member that has the catalog.
  */
 public final class CatalogMember implements AutoCloseable {
+  private static final Duration PARTING = Duration.ofSeconds(5);
+
   private final MemberSettings settings;
   private final Network network;
   private final Scheduler scheduler;
@@ -74,6 +77,7 @@ public final class CatalogMember implements AutoCloseable {
     serve(CatalogMethods.VOTERS, _ -> lifecycle.voters().names());
     serve(MemberMethods.RAISE_TERM, raise -> lifecycle.raiseTerm(raise).inFormat(Format.written()));
     serve(MemberMethods.NEW_RUN, lifecycle::hear);
+    obey(MemberMethods.PARTING, lifecycle::keep);
     serve(MemberMethods.EXPORT, this::export);
     serve(MemberMethods.PIECE, exports::piece);
     serve(MemberMethods.SEGMENT, lifecycle::segment);
@@ -101,7 +105,7 @@ public final class CatalogMember implements AutoCloseable {
         .serve(network);
     SlowDiskWatch.start(log, scheduler);
     new LeaderWatch(log, peers).start();
-    Spares spares = new Spares(log, peers, clock, settings.replaceAfter());
+    Spares spares = new Spares(log, peers, clock, settings);
     serve(MemberMethods.SPARES, _ -> spares.standingBy());
     spares.start();
     Divergence divergence = Divergence.ofMember(log, peers);
@@ -185,6 +189,11 @@ public final class CatalogMember implements AutoCloseable {
       Futures.join(running().append(Entry.untimed(new Request.Barrier())));
     }
     return exports.offer(Codec.versioned(RaftImage.class).encode(lifecycle.image()));
+  }
+
+  /** As the process ends. It eases the next start, and waits a few seconds at most. */
+  public void part() {
+    scheduler.awaitDone(scheduler.spawn(Futures.asSupplier(lifecycle::part)), PARTING);
   }
 
   /** Stops Raft. Nothing is lost if a member is killed instead. */

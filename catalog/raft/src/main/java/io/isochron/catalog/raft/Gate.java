@@ -29,9 +29,9 @@ import org.slf4j.LoggerFactory;
  * acknowledged.
  *
  * <p>There are four ways through, and {@code docs/start-gate.md} argues each: a leader commits a
- * new entry without this member, its {@link RunMemory} says what it must not forget, every other
- * member and spare says how far it has got, or, if the operator allows it, all but a few do so
- * behind a {@link TermFence}.
+ * new entry without this member, a {@link Witness} says what it must not forget, every other member
+ * and spare says how far it has got, or, if the operator allows it, all but a few do so behind a
+ * {@link TermFence}.
  */
 final class Gate {
   private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
@@ -55,9 +55,8 @@ final class Gate {
      * It is to start Raft.
      *
      * @param answering the addresses of the others that have answered
-     * @param isVouchedFor its memory is known to be that of its last run
      */
-    record Start(RaftImage image, Collection<String> answering, boolean isVouchedFor)
+    record Start(RaftImage image, Collection<String> answering, @Nullable Witness witness)
         implements Verdict {}
 
     /**
@@ -135,42 +134,16 @@ final class Gate {
     others.values().removeIf(status -> status.name().equals(self));
     introduce(own, others);
 
-    RunMemory.Mark vouched = mark != null && isVouchedFor(mark, own, others.values()) ? mark : null;
+    Witness witness = Witness.of(own, mark, others.values());
     for (Map.Entry<String, MemberStatus> other : others.entrySet()) {
       MemberStatus leader = other.getValue();
       if (leader.leads()
           && mayCommit(leader, others.values())
-          && (vouched == null || canElect(leader.requireLog().voters(), others.values()))) {
-        return behindLeader(own, stored, others, other.getKey(), vouched != null);
+          && (witness == null || canElect(leader.requireLog().voters(), others.values()))) {
+        return behindLeader(own, stored, others, other.getKey(), witness);
       }
     }
-    return withoutLeader(own, stored, others, vouched);
-  }
-
-  /**
-   * Whether the mark is that of this member's last run, by the word of members that run and make a
-   * majority with it, and whether a log that reaches the mark is at hand.
-   */
-  private boolean isVouchedFor(
-      RunMemory.Mark mark, MemberStatus own, Collection<MemberStatus> others) {
-    MemberStatus best =
-        MemberStatus.best(Stream.concat(Stream.of(own), others.stream()).toList()).orElse(null);
-    if (best == null
-        || !mark.clusterId().equals(best.clusterId())
-        || best.requireLog().last().isBefore(mark.last())) {
-      return false;
-    }
-    Voters voters = best.requireLog().voters();
-    Set<String> vouching =
-        others.stream()
-            .filter(it -> it.lastRuns().containsKey(self))
-            .filter(it -> mark.run().continues(requireNonNull(it.lastRuns().get(self))))
-            .filter(it -> it.requireLog().voters().hasSameMembers(voters))
-            .map(MemberStatus::name)
-            .collect(Collectors.toSet());
-    return !vouching.isEmpty()
-        && voters.all().containsKey(self)
-        && voters.names().carries(it -> it.equals(self) || vouching.contains(it));
+    return withoutLeader(own, stored, others, witness);
   }
 
   /** The others would never ask a member that joined after their disks were copied. */
@@ -203,7 +176,7 @@ final class Gate {
       @Nullable RaftImage stored,
       Map<String, MemberStatus> others,
       String address,
-      boolean isVouchedFor) {
+      @Nullable Witness witness) {
     MemberStatus leader = requireNonNull(others.get(address));
     if (own.clusterId() != null && !own.clusterId().equals(leader.clusterId())) {
       throw SqlState.BAD_CONFIGURATION.error(
@@ -212,6 +185,9 @@ final class Gate {
     }
     MemberMethods.StandingBy idle = peers.call(address, MemberMethods.SPARES, Done.DONE);
     if (idle.spares().contains(self)) {
+      if (Spares.hasVacancy(leader.requireLog().voters())) {
+        throw waiting("%s to give it a vote".formatted(leader.name()));
+      }
       boolean mayForget = stored == null || !idle.last().isBefore(stored.last());
       if (mayForget && stored != null) {
         requireKept(stored, peers.copy(address, false));
@@ -224,23 +200,24 @@ final class Gate {
       throw waiting(
           "%s to be stopped: it leads a catalog from before a recovery".formatted(leader.name()));
     }
-    return new Verdict.Start(copy.inTermAtLeast(own.term()), others.keySet(), isVouchedFor);
+    return new Verdict.Start(copy.inTermAtLeast(own.term()), others.keySet(), witness);
   }
 
   private Verdict withoutLeader(
       MemberStatus own,
       @Nullable RaftImage stored,
       Map<String, MemberStatus> others,
-      RunMemory.@Nullable Mark vouched) {
+      @Nullable Witness witness) {
     Census census = count(own, stored, others);
     if (requireNonNull(lastRoll).spares().containsKey(self)) {
       return new Verdict.StandBy(false);
     }
-    if (vouched != null) {
-      LOG.info(
-          "{} knows from memory how far it had gone, and needs no word of {}", self, census.silent);
+    if (witness != null) {
+      LOG.info("{} knows how far it had gone, and {} vouch for that", self, witness.vouchers());
       return new Verdict.Start(
-          census.best.inTermAtLeast(Math.max(census.term, vouched.term())), others.keySet(), true);
+          census.best.inTermAtLeast(Math.max(census.term, witness.mark().term())),
+          others.keySet(),
+          witness);
     }
     Voters voters = census.log.voters();
     if (fence.isDue(mayStartWithout(census) && !canElect(voters, others.values()))) {
@@ -248,10 +225,10 @@ final class Gate {
           count(own, stored, fence.raise(census.best.clusterId(), voters, census.term, others));
       if (fenced.log.voters().hasSameMembers(voters) && mayStartWithout(fenced)) {
         LOG.warn("{} starts without {}, which has not answered", self, fenced.silent);
-        return new Verdict.Start(fenced.best.inTermAtLeast(fenced.term), others.keySet(), false);
+        return new Verdict.Start(fenced.best.inTermAtLeast(fenced.term), others.keySet(), null);
       }
     }
-    if (!census.silent.isEmpty()) {
+    if (!census.silent.isEmpty() && !isOneOfTwo(voters, others.values())) {
       throw waitingFor(census.silent);
     }
     boolean isUnused =
@@ -263,7 +240,19 @@ final class Gate {
           "`cluster recover`: %s have lost their data, and may have held deltas that no other member has"
               .formatted(census.empty));
     }
-    return new Verdict.Start(census.best.inTermAtLeast(census.term), others.keySet(), false);
+    return new Verdict.Start(census.best.inTermAtLeast(census.term), others.keySet(), null);
+  }
+
+  /**
+   * Whether there is only one other voter, and that runs. Nothing has then been committed or
+   * elected without it, so no spare can have taken a vote unseen.
+   */
+  private boolean isOneOfTwo(Voters voters, Collection<MemberStatus> others) {
+    return voters.areTwo()
+        && voters.current().containsKey(self)
+        && others.stream()
+            .filter(it -> it.waitingFor() == null && voters.current().containsKey(it.name()))
+            .anyMatch(it -> it.requireLog().voters().hasSameMembers(voters));
   }
 
   private IsochronException waitingFor(Set<String> silent) {

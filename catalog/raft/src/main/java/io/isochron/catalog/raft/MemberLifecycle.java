@@ -265,7 +265,7 @@ final class MemberLifecycle implements AutoCloseable {
         throw e;
       }
       LOG.debug("{} need not wait for: {}", settings.name(), e.getMessage());
-      return new Gate.Verdict.Start(waiting.resumable(), List.of(), false);
+      return new Gate.Verdict.Start(waiting.resumable(), List.of(), null);
     }
   }
 
@@ -277,7 +277,7 @@ final class MemberLifecycle implements AutoCloseable {
     }
     exclusively(
         () -> {
-          if (phase == attempted && start.isVouchedFor()) {
+          if (phase == attempted && start.witness() != null && start.witness().isOwnMemory()) {
             memory.continueSeries();
           } else if (phase == attempted) {
             memory.beginSeries();
@@ -286,6 +286,40 @@ final class MemberLifecycle implements AutoCloseable {
     if (Format.written() >= 5) {
       vouching.announce(name(), start);
     }
+  }
+
+  /**
+   * Before the process ends. If the others could not let this member back in, it stops Raft and
+   * leaves its mark with them, since its machine may be about to reboot.
+   */
+  void part() {
+    RatisLog log = log().orElse(null);
+    RunMemory.Run run = memory.own();
+    if (log == null || run == null || Format.written() < 5) {
+      return;
+    }
+    Set<String> keepers = vouching.keepersFor(log, run);
+    if (keepers.isEmpty()) {
+      return;
+    }
+    exclusively(
+        () -> {
+          stop();
+          RunMemory.Mark mark = memory.mark();
+          // Another member might vouch for this memory after the mark has been used elsewhere.
+          forgetRuns();
+          if (mark != null) {
+            peers.askAll(
+                keepers,
+                MemberMethods.PARTING,
+                new MemberMethods.Parting(name(), mark),
+                Peers.QUESTION);
+          }
+        });
+  }
+
+  void keep(MemberMethods.Parting parting) {
+    vouching.keep(parting);
   }
 
   private void forgetRuns() {
@@ -475,12 +509,16 @@ final class MemberLifecycle implements AutoCloseable {
   public void close() {
     exclusively(
         () -> {
-          Phase last = phase;
-          phase = new Silent();
-          if (last instanceof Running(RatisLog log)) {
-            log.close();
-          }
+          stop();
           page.close();
         });
+  }
+
+  private void stop() {
+    Phase last = phase;
+    phase = new Silent();
+    if (last instanceof Running(RatisLog log)) {
+      log.close();
+    }
   }
 }

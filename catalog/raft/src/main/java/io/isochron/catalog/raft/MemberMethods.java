@@ -43,6 +43,10 @@ final class MemberMethods {
   static final Method<NewRun, Told> NEW_RUN =
       Method.of("member.new-run", Lane.CONTROL, NewRun.class, Told.class);
 
+  /** From a member that stops, to those that cannot go on without it. From version 5 on. */
+  static final Method<Parting, Done> PARTING =
+      Method.of("member.parting", Lane.CONTROL, Parting.class, Done.class);
+
   /** Answered at once by a member whose Raft runs. From version 5 on. */
   static final Method<Done, Pulse> PULSE =
       Method.of("member.pulse", Lane.CONTROL, Done.class, Pulse.class);
@@ -122,6 +126,9 @@ final class MemberMethods {
    */
   @Since(5)
   record Pulse(long term, boolean leads, @Nullable Position missesLeaderAt, int lostPercent) {}
+
+  @Since(5)
+  record Parting(String member, RunMemory.Mark mark) {}
 
   record SegmentOf(UUID clusterId, History.File file, int from) {}
 

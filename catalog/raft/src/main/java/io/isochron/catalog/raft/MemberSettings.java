@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotEntries how many log entries lie between snapshots
  * @param segmentDeltas how many deltas one file of the history holds; the same on every member
  * @param replaceAfter how long another member may be away before a spare takes its vote
+ * @param demoteAfter how long before it loses that vote though there is no spare
  * @param startsWithMemberAbsent whether it may bet that at most one disk is old, and so pass its
  *     gate behind a {@link TermFence}
  * @param bootMemory a file system in memory for its {@link BootPage}, if it is to have one
@@ -26,8 +27,15 @@ public record MemberSettings(
     int snapshotEntries,
     int segmentDeltas,
     Duration replaceAfter,
+    Duration demoteAfter,
     boolean startsWithMemberAbsent,
     @Nullable Path bootMemory) {
+  /**
+   * Two voters cannot count on the third if it returns just as one of them fails, so a reboot or a
+   * short partition must not cost the vote. See journal/restart-beside-a-dead-member.md.
+   */
+  private static final int DEMOTION_WAITS = 12;
+
   public MemberSettings(
       String name,
       Map<String, String> listed,
@@ -41,6 +49,7 @@ public record MemberSettings(
         10_000,
         History.SEGMENT_DELTAS,
         replaceAfter,
+        replaceAfter.multipliedBy(DEMOTION_WAITS),
         startsWithMemberAbsent,
         BootPage.USUAL_PLACE);
   }

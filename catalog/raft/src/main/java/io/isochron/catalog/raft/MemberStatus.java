@@ -32,7 +32,7 @@ public record MemberStatus(
     Map<String, String> listed,
     @Since(4) @Nullable Position lostThrough,
     @Since(5) RunMemory.@Nullable Run run,
-    @Since(5) Map<String, RunMemory.Run> lastRuns) {
+    @Since(5) Map<String, Vouching.LastRun> lastRuns) {
 
   /**
    * Where a log ends.
@@ -70,7 +70,7 @@ public record MemberStatus(
     return format >= 4 || lostThrough == null ? sent : sent.with(new Damage(null, null));
   }
 
-  MemberStatus withRuns(RunMemory.@Nullable Run own, Map<String, RunMemory.Run> others) {
+  MemberStatus withRuns(RunMemory.@Nullable Run own, Map<String, Vouching.LastRun> others) {
     return new MemberStatus(
         name, clusterId, term, log, leads, waitingFor, listed, lostThrough, own, others);
   }

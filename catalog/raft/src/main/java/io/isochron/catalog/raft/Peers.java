@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /** Asking other members. Every call here but {@link #tell} blocks. */
 record Peers(Network network, Scheduler scheduler) {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
-  private static final Duration QUESTION = Duration.ofSeconds(1);
+  static final Duration QUESTION = Duration.ofSeconds(1);
   private static final Duration TRANSFER = Duration.ofSeconds(10);
   private static final Duration RECOVERY = Duration.ofMinutes(2);
 
@@ -41,14 +41,7 @@ record Peers(Network network, Scheduler scheduler) {
     return askAll(addresses, MemberMethods.RAISE_TERM, raise, TRANSFER.dividedBy(2));
   }
 
-  /** Each asks a question before it answers, and another if it passes the news on. */
-  Collection<MemberMethods.Told> tellOfRun(
-      Collection<String> addresses, MemberMethods.NewRun news) {
-    Duration timeout = QUESTION.multipliedBy(news.passOnTo().isEmpty() ? 2 : 4);
-    return askAll(addresses, MemberMethods.NEW_RUN, news, timeout).values();
-  }
-
-  private <Q, R> Map<String, R> askAll(
+  <Q, R> Map<String, R> askAll(
       Collection<String> addresses, Method<Q, R> method, Q request, Duration timeout) {
     Map<String, CompletableFuture<R>> asked = new TreeMap<>();
     addresses.forEach(

@@ -33,7 +33,7 @@ final class RunMemory {
   }
 
   /** A run has voted in no later term, and acknowledged no log that is more up to date. */
-  record Mark(UUID clusterId, Run run, long term, Position last) {}
+  public record Mark(UUID clusterId, Run run, long term, Position last) {}
 
   private final MemorySegment words;
 

@@ -4,6 +4,7 @@ import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.AgreedTime;
 import io.isochron.catalog.raft.MemberMethods.StandingBy;
 import io.isochron.catalog.state.Node;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
@@ -26,7 +27,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * At the leader, gives the vote of a member that stays away to a spare. The two change places, so
- * the member is a spare if it returns, and a false alarm costs nothing. Lasts for one run of Raft.
+ * the member is a spare if it returns, and a false alarm costs nothing. With no spare, one of three
+ * becomes a spare all the same, much later, and votes again when it returns. Lasts for one run of
+ * Raft.
  */
 final class Spares {
   private static final Logger LOG = LoggerFactory.getLogger(Spares.class);
@@ -37,10 +40,10 @@ final class Spares {
   private final Peers peers;
   private final Scheduler scheduler;
   private final AgreedTime clock;
-  private final Duration patience;
+  private final MemberSettings settings;
 
-  /** For each voter that did not run at the last look, when it has been waited for long enough. */
-  private final Map<String, Deadline> away = new HashMap<>();
+  /** For each voter that did not run at the last look, since when it has been away. */
+  private final Map<String, Long> away = new HashMap<>();
 
   /** When each spare last failed to take a vote, so that the others get their turn. */
   private final Map<String, Long> failedAt = new HashMap<>();
@@ -48,11 +51,11 @@ final class Spares {
   /** The spare that is to pass its gate. */
   private volatile @Nullable String called;
 
-  Spares(RatisLog log, Peers peers, AgreedTime clock, Duration patience) {
+  Spares(RatisLog log, Peers peers, AgreedTime clock, MemberSettings settings) {
     this.log = log;
     this.peers = peers;
     this.clock = clock;
-    this.patience = patience;
+    this.settings = settings;
     scheduler = peers.scheduler();
   }
 
@@ -63,7 +66,7 @@ final class Spares {
             try {
               look();
             } catch (IsochronException e) {
-              LOG.warn("A spare has not taken a vote yet: {}", e.getMessage());
+              LOG.warn("The voters are as they were: {}", e.getMessage());
             }
           }
         });
@@ -94,7 +97,9 @@ final class Spares {
   private void look() {
     List<Node> marked = marked();
     Voters voters = log.voters();
-    if (!log.isLeader() || marked.isEmpty() || !voters.former().isEmpty()) {
+    if (!log.isLeader()
+        || (marked.isEmpty() && voters.current().size() != 3)
+        || !voters.former().isEmpty()) {
       away.clear();
       return;
     }
@@ -106,35 +111,75 @@ final class Spares {
       }
     }
     Membership membership = new Membership(log, peers, clock);
+    if (hasVacancy(voters)) {
+      away.clear();
+      waitingAmong(marked).stream()
+          .min(leastSharing(nodesOf(voters.current().keySet())))
+          .ifPresent(spare -> seat(membership, voters.current(), null, spare));
+      return;
+    }
     Set<String> absent = new TreeSet<>(voters.current().keySet());
     membership.running(voters.current()).forEach(absent::remove);
     absent.remove(log.name());
     away.keySet().retainAll(absent);
     for (String member : absent) {
-      if (away.computeIfAbsent(member, _ -> scheduler.deadline(patience)).hasPassed()) {
-        Optional<Node> spare = choose(marked, voters.current().keySet(), member);
-        if (spare.isPresent()) {
-          exchange(membership, voters.current(), member, spare.get());
-          return;
-        }
+      long now = scheduler.nanoTime();
+      long awayNanos = now - away.computeIfAbsent(member, _ -> now);
+      if (awayNanos < settings.replaceAfter().toNanos()) {
+        continue;
+      }
+      List<Node> waiting = waitingAmong(marked);
+      List<Node> all = nodesOf(voters.current().keySet());
+      Optional<Node> spare = best(waiting, all, member);
+      if (spare.isPresent()) {
+        seat(membership, voters.current(), member, spare.get());
+        return;
+      }
+      if (waiting.isEmpty()
+          && absent.size() == 1
+          && awayNanos >= settings.demoteAfter().toNanos()
+          && Format.written() >= 5
+          && canDoWithout(all, member)) {
+        demote(membership, voters.current(), member);
+        return;
       }
     }
   }
 
-  private Optional<Node> choose(List<Node> spares, Set<String> voters, String member) {
-    Set<String> answering =
-        peers.askAll(spares.stream().map(Node::address).toList(), MemberMethods.STATUS).keySet();
-    List<Node> all =
-        log.replica().state().nodes().values().stream()
-            .filter(node -> voters.contains(node.name()))
-            .toList();
-    return best(
-        spares.stream()
-            .filter(spare -> answering.contains(spare.address()))
-            .sorted(Comparator.comparing(it -> failedAt.getOrDefault(it.name(), Long.MIN_VALUE)))
-            .toList(),
-        all,
-        member);
+  /** Two voters can lose neither, so any spare is better used as a third. */
+  static boolean hasVacancy(Voters voters) {
+    return voters.areTwo() && Format.written() >= 5;
+  }
+
+  /** Whether it is one of three, and commits would need as many zones without it. */
+  static boolean canDoWithout(List<Node> voters, String member) {
+    long zones = voters.stream().map(Node::zone).distinct().count();
+    return voters.size() == 3
+        && voters.stream()
+                .filter(it -> !it.name().equals(member))
+                .map(Node::zone)
+                .distinct()
+                .count()
+            >= Math.min(2, zones);
+  }
+
+  /**
+   * One that still runs Raft has yet to hear that it is a spare, and would think itself removed.
+   */
+  private List<Node> waitingAmong(List<Node> spares) {
+    Map<String, MemberStatus> answers =
+        peers.askAll(spares.stream().map(Node::address).toList(), MemberMethods.STATUS);
+    answers.values().removeIf(it -> it.waitingFor() == null);
+    return spares.stream()
+        .filter(spare -> answers.containsKey(spare.address()))
+        .sorted(Comparator.comparing(it -> failedAt.getOrDefault(it.name(), Long.MIN_VALUE)))
+        .toList();
+  }
+
+  private List<Node> nodesOf(Set<String> names) {
+    return log.replica().state().nodes().values().stream()
+        .filter(node -> names.contains(node.name()))
+        .toList();
   }
 
   /**
@@ -153,9 +198,12 @@ final class Spares {
                             2 * (sharing(spare, staying, domain) + 1) > voters.size()
                                 && sharing(spare, staying, domain)
                                     == sharing(spare, voters, domain)))
-        .min(
-            Comparator.comparingLong((Node spare) -> sharing(spare, staying, Node::machine))
-                .thenComparingLong(spare -> sharing(spare, staying, Node::zone)));
+        .min(leastSharing(staying));
+  }
+
+  private static Comparator<Node> leastSharing(List<Node> voters) {
+    return Comparator.comparingLong((Node spare) -> sharing(spare, voters, Node::machine))
+        .thenComparingLong(spare -> sharing(spare, voters, Node::zone));
   }
 
   private static long sharing(Node spare, Collection<Node> others, Function<Node, String> domain) {
@@ -164,11 +212,15 @@ final class Spares {
   }
 
   /** Both are marked as spares meanwhile, so whoever leads next need only unmark the voter. */
-  private void exchange(
-      Membership membership, Map<String, String> voters, String member, Node spare) {
-    LOG.warn("{} is away, so the spare {} takes its vote", member, spare.name());
+  private void seat(
+      Membership membership, Map<String, String> voters, @Nullable String member, Node spare) {
     Map<String, String> wanted = new TreeMap<>(voters);
-    wanted.remove(member);
+    if (member == null) {
+      LOG.info("The spare {} becomes a third voter", spare.name());
+    } else {
+      LOG.warn("{} is away, so the spare {} takes its vote", member, spare.name());
+      wanted.remove(member);
+    }
     wanted.put(spare.name(), spare.address());
     failedAt.put(spare.name(), scheduler.nanoTime());
     called = spare.name();
@@ -187,7 +239,7 @@ final class Spares {
             if (!isAsPlanned || !listed.contains(spare.name())) {
               throw SqlState.UNAVAILABLE.error("the members have changed meanwhile");
             }
-            if (listed.contains(member)) {
+            if (member != null && listed.contains(member)) {
               mark(member, true);
             }
             Futures.join(log.changeVoters(voters, wanted));
@@ -197,6 +249,21 @@ final class Spares {
     } finally {
       called = null;
     }
+  }
+
+  /** Each of the two then has every entry, so either can restart on any disk. */
+  private void demote(Membership membership, Map<String, String> voters, String member) {
+    LOG.warn("{} stays away, so it has no vote until it returns", member);
+    Map<String, String> wanted = new TreeMap<>(voters);
+    wanted.remove(member);
+    membership.alone(
+        () -> {
+          if (!membership.settledVoters().equals(voters)) {
+            throw SqlState.UNAVAILABLE.error("the members have changed meanwhile");
+          }
+          mark(member, true);
+          Futures.join(log.changeVoters(voters, wanted));
+        });
   }
 
   private void mark(String member, boolean spare) {

@@ -85,6 +85,10 @@ public record Voters(long index, Map<String, String> current, Map<String, String
                         <= TermFence.mostAbsent(half.size()));
   }
 
+  boolean areTwo() {
+    return current.size() == 2 && former.isEmpty();
+  }
+
   boolean hasSameMembers(Voters other) {
     return current.equals(other.current) && former.equals(other.former);
   }

@@ -1,5 +1,7 @@
 package io.isochron.catalog.raft;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.isochron.catalog.raft.MemberMethods.NewRun;
 import io.isochron.catalog.raft.MemberMethods.Told;
 import io.isochron.catalog.raft.RunMemory.Run;
@@ -13,8 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which run of each other voter was the last, as far as this member can tell. One that restarts may
@@ -24,9 +26,13 @@ import java.util.function.Supplier;
  */
 final class Vouching {
   private static final Duration ASK_EVERY = Duration.ofMillis(500);
+  private static final int MOST_TRIES = 3;
+
+  /** With the mark that it left here as it stopped, if it did. */
+  public record LastRun(Run run, RunMemory.@Nullable Mark left) {}
 
   /** It lasts for one run of this member's Raft, and until the voters next change. */
-  private record Heard(Run run, RatisLog log, long lastChange) {}
+  private record Heard(LastRun last, RatisLog log, long lastChange) {}
 
   private final Peers peers;
   private final Supplier<Optional<RatisLog>> running;
@@ -54,12 +60,12 @@ final class Vouching {
             });
   }
 
-  synchronized Map<String, Run> lastRuns(RatisLog log) {
-    Map<String, Run> runs = new TreeMap<>();
+  synchronized Map<String, LastRun> lastRuns(RatisLog log) {
+    Map<String, LastRun> runs = new TreeMap<>();
     heard.forEach(
         (member, it) -> {
           if (it.log.equals(log) && it.lastChange == log.lastChangeOfVoters()) {
-            runs.put(member, it.run);
+            runs.put(member, it.last);
           }
         });
     return runs;
@@ -84,30 +90,65 @@ final class Vouching {
    */
   void announce(String self, Gate.Verdict.Start start) {
     Voters voters = start.image().describe().voters();
-    Set<String> told = tell(start.answering(), new NewRun(self, List.of()));
+    Witness witness = start.witness();
+    Set<String> told = new TreeSet<>();
     Map<String, String> untold = new TreeMap<>(voters.all());
     untold.remove(self);
-    // Under the same memory, those that are left may go on vouching for the run before.
-    BooleanSupplier isEnough =
-        () ->
-            start.isVouchedFor()
-                ? voters.names().carries(it -> it.equals(self) || told.contains(it))
-                : told.containsAll(untold.keySet())
-                    || !voters.names().carries(it -> it.equals(self) || !told.contains(it));
-    if (!isEnough.getAsBoolean()) {
+    for (int tries = 0; tries < MOST_TRIES; tries++) {
+      List<String> passOnTo = tries == 0 ? List.of() : List.copyOf(untold.values());
+      told.addAll(tell(start.answering(), new NewRun(self, passOnTo)));
       untold.keySet().removeAll(told);
-      told.addAll(tell(start.answering(), new NewRun(self, List.copyOf(untold.values()))));
+      // After a witness, the others can vouch only for this same memory, or for one that is void.
+      if (witness != null
+          ? told.containsAll(witness.vouchers())
+          : untold.isEmpty()
+              || !voters.names().carries(it -> it.equals(self) || untold.containsKey(it))) {
+        return;
+      }
     }
-    if (!isEnough.getAsBoolean()) {
-      throw SqlState.UNAVAILABLE.error("%s to hear that it starts".formatted(untold.keySet()));
-    }
+    throw SqlState.UNAVAILABLE.error("%s to hear that it starts".formatted(untold.keySet()));
   }
 
   /** The members that no longer vouch for earlier runs of the one in the news. Blocks. */
   private Set<String> tell(Collection<String> addresses, NewRun news) {
     Set<String> told = new TreeSet<>();
-    peers.tellOfRun(addresses, news).forEach(it -> told.addAll(it.members()));
+    // Each asks a question before it answers, and another if it passes the news on.
+    Duration timeout = Peers.QUESTION.multipliedBy(news.passOnTo().isEmpty() ? 2 : 4);
+    peers
+        .askAll(addresses, MemberMethods.NEW_RUN, news, timeout)
+        .values()
+        .forEach(it -> told.addAll(it.members()));
     return told;
+  }
+
+  /**
+   * The addresses of the members that vouch for a run, if they are a majority only with it. A mark
+   * is left with no others, so that no second set of them can hand it back. Blocks.
+   */
+  Set<String> keepersFor(RatisLog log, Run run) {
+    Voters voters = log.voters();
+    Map<String, MemberStatus> others = peers.askAll(voters.all().values(), MemberMethods.STATUS);
+    others.values().removeIf(it -> it.name().equals(log.name()));
+    Set<String> answering = others.values().stream().map(MemberStatus::name).collect(toSet());
+    boolean allVouch =
+        others.values().stream()
+            .allMatch(it -> new LastRun(run, null).equals(it.lastRuns().get(log.name())));
+    return allVouch
+            && voters.former().isEmpty()
+            && !voters.names().carries(answering::contains)
+            && voters.names().carries(it -> it.equals(log.name()) || answering.contains(it))
+        ? others.keySet()
+        : Set.of();
+  }
+
+  synchronized void keep(MemberMethods.Parting parting) {
+    Run run = parting.mark().run();
+    heard.computeIfPresent(
+        parting.member(),
+        (_, it) ->
+            it.last.run().equals(run)
+                ? new Heard(new LastRun(run, parting.mark()), it.log, it.lastChange)
+                : it);
   }
 
   private void ask(RatisLog log, String member) {
@@ -120,7 +161,12 @@ final class Vouching {
     for (MemberStatus status : peers.askAll(List.of(address), MemberMethods.STATUS).values()) {
       synchronized (this) {
         if (status.run() != null && status.name().equals(member) && newRunsOf(member) == before) {
-          heard.put(member, new Heard(status.run(), log, lastChange));
+          Heard old = heard.get(member);
+          boolean isKnown =
+              old != null && old.last.left() != null && old.last.run().equals(status.run());
+          if (!isKnown) {
+            heard.put(member, new Heard(new LastRun(status.run(), null), log, lastChange));
+          }
         }
       }
     }

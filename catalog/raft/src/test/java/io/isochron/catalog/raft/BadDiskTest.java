@@ -202,14 +202,17 @@ class BadDiskTest {
     try (Members members = new Members(root, THREE, 200).form()) {
       Catalog catalog = members.join("gateway-1");
       String full = follower(members);
-      String dead = without(THREE, full, members.leaderAmong(THREE)).getFirst();
-      members.stop(dead);
+      String dead = members.leaderAmong(THREE);
+      members.cut(without(THREE, full, dead).getFirst(), THREE);
       long deltas = members.commit(catalog, 5);
+      members.stop(dead);
       for (Path file : members.files(full, "log_")) {
         Files.delete(file);
       }
 
       runOutOfRoom(members, full);
+      members.awaitWaitingFor(full, "");
+      members.heal();
       members.awaitWaitingFor(full, "[" + dead + "] to answer");
       members.start(dead);
       members.assertHolds(catalog, deltas);

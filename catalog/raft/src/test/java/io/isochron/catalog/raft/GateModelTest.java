@@ -88,7 +88,9 @@ class GateModelTest {
   }
 
   @ParameterizedTest(name = "{0}")
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "AS_BUILT")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"AS_BUILT", "NO_SPARES_FOR_TWO_VOTERS"})
   void theSearchFindsAGateThatAsksTooFew(Rule rule) {
     assertThat(ModelChecker.check(VotersModel.start(rule, 4, 2)).counterexample())
         .last()
@@ -113,6 +115,28 @@ class GateModelTest {
     assertThat(ModelChecker.check(MemoryModel.start(design, 3, 2)).counterexample())
         .last()
         .isIn(LOST, SPLIT);
+  }
+
+  /** Both voters go back to before the third had its vote again. */
+  @Test
+  void twoVotersNeedTheSparesUnlessOneOfThemRuns() {
+    List<String> steps =
+        List.of(
+            "demote",
+            "append",
+            "promote",
+            "append",
+            "roll back",
+            "roll back",
+            "pass",
+            "pass",
+            "elect");
+
+    assertThat(
+            ModelChecker.check(VotersModel.start(Rule.NO_SPARES_FOR_TWO_VOTERS, 5, 2), steps)
+                .counterexample())
+        .last()
+        .isEqualTo(LOST);
   }
 
   private static String endOf(GateModel start, String... steps) {

@@ -149,6 +149,7 @@ final class Members implements AutoCloseable {
   private volatile String lookingUpAt;
   private final Run operator;
   private boolean startsWithOneAbsent;
+  private Duration demoteAfter = Duration.ofMinutes(2);
   private final Map<String, Path> memories = new ConcurrentHashMap<>();
   private final Map<String, String> zones = new ConcurrentHashMap<>();
   private volatile BiPredicate<Method<?, ?>, Object> spared = (_, _) -> false;
@@ -239,6 +240,11 @@ final class Members implements AutoCloseable {
     memories.put(name, place);
   }
 
+  Members demotingAtOnce() {
+    demoteAfter = Duration.ZERO;
+    return this;
+  }
+
   Scheduler scheduler() {
     return operator.scheduler;
   }
@@ -283,6 +289,7 @@ final class Members implements AutoCloseable {
                 snapshotEntries,
                 segmentDeltas,
                 Duration.ofSeconds(1),
+                demoteAfter,
                 startsWithOneAbsent,
                 memories.get(name)),
             run,

@@ -40,6 +40,10 @@ record MemoryModel(
     NEEDS_NO_VOUCHER,
     /** A run in a new memory tells one other member. */
     TELLS_TOO_FEW,
+    /** It leaves its mark with both others as it stops. */
+    PARTS_FROM_BOTH,
+    /** It leaves its mark with another, and keeps it in its memory too. */
+    KEEPS_WHAT_IT_LEFT,
     /** No bug: the machine goes back with its memory, and the same member is asked again. */
     CLONED_MEMORY,
     /** The same, with runs that are not numbered. */
@@ -56,10 +60,10 @@ record MemoryModel(
 
   record Page(Run run, int term, Log log) {}
 
-  /** A member, with the run of the first that it vouches for. */
-  record Member(Role role, int term, boolean voted, Log log, Run vouched) {
+  /** A member, with the run of the first that it vouches for, and the mark that this left. */
+  record Member(Role role, int term, boolean voted, Log log, Run vouched, Page left) {
     Member becoming(Role next, int nextTerm, boolean hasVoted, Log nextLog) {
-      return new Member(next, nextTerm, hasVoted, nextLog, vouched);
+      return new Member(next, nextTerm, hasVoted, nextLog, vouched, left);
     }
 
     boolean runs() {
@@ -69,7 +73,7 @@ record MemoryModel(
 
   static MemoryModel start(Design design, int elections, int restarts) {
     Run first = new Run(0, 0);
-    Member fresh = new Member(Role.FOLLOWER, 0, true, Log.EMPTY, first);
+    Member fresh = new Member(Role.FOLLOWER, 0, true, Log.EMPTY, first, null);
     List<Page> pages = new ArrayList<>();
     pages.add(new Page(first, 0, Log.EMPTY));
     pages.add(null);
@@ -138,6 +142,12 @@ record MemoryModel(
       next.accept("restart", stopped);
       next.accept("reboot", stopped.on(machine, null));
       next.accept("move", stopped.on(1 - machine, pages.get(1 - machine)));
+      for (int j = 1; j < VOTERS && !design.clones(); j++) {
+        MemoryModel parted = stopped.leaving(j);
+        parted = design == Design.PARTS_FROM_BOTH ? parted.leaving(VOTERS - j) : parted;
+        parted = design == Design.KEEPS_WHAT_IT_LEFT ? parted : parted.on(machine, null);
+        next.accept("part and move", parted.on(1 - machine, pages.get(1 - machine)));
+      }
       if (design.clones()) {
         next.accept("clone", image == null ? stopped.keeping(page()) : stopped.on(machine, image));
       }
@@ -158,6 +168,15 @@ record MemoryModel(
       }
       if (design == Design.CLONED_MEMORY_UNNUMBERED) {
         break;
+      }
+    }
+    for (int j = 1; j < VOTERS; j++) {
+      Page left = at(j).left;
+      Log best = at(0).log.orBetter(at(j).log);
+      if (left != null && !best.isBehind(left.log)) {
+        Run run = new Run(starts, 0);
+        int term = Math.max(left.term, Math.max(at(0).term, at(j).term));
+        next.accept("pass by a clean stop", starting(run, term, best).telling(j, run));
       }
     }
     // With three members a leader's barrier needs both others too, and gives no better log.
@@ -190,8 +209,15 @@ record MemoryModel(
         broken);
   }
 
+  private MemoryModel leaving(int j) {
+    Member was = at(j);
+    return was.vouched.equals(page().run)
+        ? with(j, new Member(was.role, was.term, was.voted, was.log, was.vouched, page()))
+        : this;
+  }
+
   private MemoryModel telling(int j, Run run) {
-    return with(j, new Member(at(j).role, at(j).term, at(j).voted, at(j).log, run));
+    return with(j, new Member(at(j).role, at(j).term, at(j).voted, at(j).log, run, null));
   }
 
   private Member at(int i) {

@@ -159,6 +159,37 @@ class RestartBesideDeadTest {
     members.assertHolds(gateway, deltas);
   }
 
+  @Test
+  void aCleanStopThatTheSurvivorRecordedOutlastsAReboot() {
+    members.stop(third);
+    long deltas = members.commit(gateway, 3);
+    members.member(leader).part();
+    members.giveMemory(leader, otherMachine);
+    restart(leader);
+    members.assertHolds(gateway, deltas);
+  }
+
+  /** The third still vouches for the run that stopped. */
+  @Test
+  void aMarkThatWasLeftWithOneMemberIsNotUsedAgainWithAnother() throws IOException {
+    members.cut(third, THREE);
+    members.member(follower).part();
+    members.stop(follower);
+    members.copyFolder(follower, "old");
+    members.giveMemory(follower, otherMachine);
+    members.start(follower);
+    long deltas = members.commit(gateway, 3);
+    members.stopAll(List.of(leader, follower));
+    members.copyFolder("old", follower);
+    members.giveMemory(follower, machine);
+    members.heal();
+
+    members.start(follower);
+    assertWaits(follower, leader);
+    members.start(leader);
+    members.assertHolds(gateway, deltas);
+  }
+
   /** They may have been given up by a recovery. */
   @Test
   void twoThatWereBothStoppedWaitForTheThird() {

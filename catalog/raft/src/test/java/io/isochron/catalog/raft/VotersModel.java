@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
  * Those two are spares, or are added by hand and so listed in {@code cluster.yaml}.
  *
  * <p>An election is one step, and so is an entry with its way to some followers; {@link GateModel}
- * has the races within those. Any disk may go back to the first entry, unless it is the last that
- * holds a committed one. Sets of members are bits.
+ * has the races within those. Any disk may go back to the first entry, or to when there were two
+ * voters, unless it is the last that holds a committed one. Sets of members are bits.
  *
  * @param entries how many may still be logged, as with {@code stops}
  * @param committed the last entry that has
@@ -31,6 +31,8 @@ record VotersModel(
     /** It takes a voter that has never stopped for proof that the voters are the same. */
     SPARES_IF_NO_VOTER_RUNS,
     ALL_BUT_ONE_SPARE,
+    /** It does without the spares if there are two voters, though neither runs. */
+    NO_SPARES_FOR_TWO_VOTERS,
     /** It overlooks the members of {@code cluster.yaml}. */
     ONLY_THOSE_OF_THE_LOGS
   }
@@ -106,6 +108,13 @@ record VotersModel(
     if ((those(j -> at(j).holds(committed)) & ~(1 << i)) != 0) {
       Member old = has(FIRST.voters, i) ? new Member(false, false, 0, FIRST) : Member.EMPTY;
       next.accept("roll back", spent.with(i, old));
+      Entry whenTwo = was.log.before;
+      while (whenTwo != null && Integer.bitCount(whenTwo.all()) != 2) {
+        whenTwo = whenTwo.before;
+      }
+      if (whenTwo != null) {
+        next.accept("roll back", spent.with(i, new Member(false, false, whenTwo.term, whenTwo)));
+      }
     }
   }
 
@@ -127,6 +136,15 @@ record VotersModel(
     append("append", i, log.voters, isSettled ? log.voters : log.former, next);
     if (!isSettled || log.former != log.voters) {
       return;
+    }
+    for (int other = 0; other < MEMBERS; other++) {
+      boolean areTwo = Integer.bitCount(log.voters) == 2;
+      if (!areTwo && other != i && has(log.voters, other)) {
+        append("demote", i, log.voters ^ 1 << other, log.voters, next);
+      } else if (areTwo && !has(log.voters, other)) {
+        with(other, new Member(true, false, at(i).term, log))
+            .append("promote", i, log.voters | 1 << other, log.voters, next);
+      }
     }
     for (int idle = 0; idle < MEMBERS; idle++) {
       if (has(log.voters, idle)) {
@@ -179,17 +197,24 @@ record VotersModel(
       if (has(answering, i)
           && best != null
           && has(best.all(), i)
-          && (named & ~answering) == 0
-          && doesWithout(ALL & ~answering, best)) {
+          && (isOneOfTwo(best, answering)
+              || (named & ~answering) == 0 && doesWithout(ALL & ~answering, best))) {
         next.accept("pass", with(i, new Member(true, false, highestTerm(answering), best)));
       }
     }
   }
 
+  private boolean isOneOfTwo(Entry best, int answering) {
+    int running = those(j -> at(j).runs && at(j).log.all() == best.all());
+    return Integer.bitCount(best.all()) == 2
+        && (best.all() & ~answering) == 0
+        && (rule == Rule.NO_SPARES_FOR_TWO_VOTERS || (running & best.all()) != 0);
+  }
+
   private boolean doesWithout(int silent, Entry best) {
     return silent == 0
         || switch (rule) {
-          case AS_BUILT -> false;
+          case AS_BUILT, NO_SPARES_FOR_TWO_VOTERS -> false;
           case SPARES_IF_A_VOTER_IS_EMPTY -> (those(j -> at(j).log == null) & best.all()) == 0;
           case SPARES_IF_NO_VOTER_RUNS -> (those(j -> at(j).runs) & best.all()) != 0;
           case ALL_BUT_ONE_SPARE -> Integer.bitCount(silent) == 1;
