@@ -134,7 +134,8 @@ final class Disasters {
 
     Replica lost = replay(cluster.log.committedLog());
     long certain = replay(cluster.log.committedLogOf(survivor)).state().lastDelta();
-    KeptLog kept = KeptLog.of(survivor, this::restored, cluster.log.logOf(survivor), network);
+    KeptLog kept =
+        KeptLog.of(survivor, this::restored, cluster.log.logOf(survivor), network, clock);
     CatalogState last = kept.state();
     assertThat(last.lastDelta()).as("the last delta that is kept").isGreaterThanOrEqualTo(certain);
     losses += last.lastDeltaSharedWith(lost.state().lineage()) < lost.state().lastDelta() ? 1 : 0;

@@ -58,7 +58,7 @@ final class MemberRecovery {
             .map(
                 it -> new KeptLog.Logged(it.logged().getTerm(), it.logged().getIndex(), it.bytes()))
             .toList();
-    return KeptLog.of(member.name(), () -> member.restore(image), log, peers.network());
+    return KeptLog.of(member.name(), () -> member.restore(image), log, peers.network(), scheduler);
   }
 
   /**

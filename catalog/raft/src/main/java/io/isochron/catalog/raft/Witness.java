@@ -5,6 +5,7 @@ import io.isochron.catalog.raft.Vouching.LastRun;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -38,7 +39,7 @@ record Witness(Mark mark, Set<String> vouchers, boolean isOwnMemory) {
       }
     }
     Stream<Witness> inMemory =
-        Stream.ofNullable(remembered)
+        Optional.ofNullable(remembered).stream()
             .map(
                 mark ->
                     new Witness(mark, whose(words, it -> mark.run().continues(it.run())), true));

@@ -10,6 +10,7 @@ import io.isochron.catalog.wire.CatalogMethods.Event;
 import io.isochron.catalog.wire.CatalogMethods.Known;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,8 +48,12 @@ public record KeptLog(
    * @throws IsochronException if the log is older than what an engine node has deleted by
    */
   public static KeptLog of(
-      String self, Supplier<Replica> restored, List<Logged> log, Network network) {
-    KeptLog kept = longest(self, restored, log, network);
+      String self,
+      Supplier<Replica> restored,
+      List<Logged> log,
+      Network network,
+      Scheduler scheduler) {
+    KeptLog kept = longest(self, restored, log, network, scheduler);
     kept.witnesses.requireDataOf(kept.state(), self);
     return kept;
   }
@@ -80,11 +85,15 @@ public record KeptLog(
   }
 
   private static KeptLog longest(
-      String self, Supplier<Replica> restored, List<Logged> log, Network network) {
+      String self,
+      Supplier<Replica> restored,
+      List<Logged> log,
+      Network network,
+      Scheduler scheduler) {
     Replica whole = restored.get();
     CatalogState snapshot = whole.state();
     Set<Known> passed = replay(whole, log, Long.MAX_VALUE);
-    Witnesses witnesses = Witnesses.ask(whole.state(), network);
+    Witnesses witnesses = Witnesses.ask(whole.state(), network, scheduler);
     for (Witnesses.Running node : witnesses.running()) {
       Known latest = node.seen().latest();
       Known keptAfter = node.seen().keptAfter();

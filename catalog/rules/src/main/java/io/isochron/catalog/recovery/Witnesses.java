@@ -9,8 +9,10 @@ import io.isochron.catalog.wire.Followed;
 import io.isochron.catalog.wire.Seen;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
 import java.time.Duration;
@@ -23,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,15 +44,22 @@ public record Witnesses(List<Running> running, List<Witness> all, Set<String> un
   /** A node that is down refuses at once, so only one that is slow or cut off takes this long. */
   private static final Duration QUESTION = Duration.ofSeconds(15);
 
+  /** The machine of a member is taken to be off if nothing on it has even refused by then. */
+  private static final Duration SIGN_OF_LIFE = Duration.ofSeconds(3);
+
   record Running(Node node, Seen seen) {}
 
   record Witness(String node, Followed followed) {}
 
   /** Asks the nodes of a state. Blocks. */
-  static Witnesses ask(CatalogState state, Network network) {
+  static Witnesses ask(CatalogState state, Network network, Scheduler scheduler) {
     List<Node> nodes = List.copyOf(state.nodes().values());
     var memories = askAll(nodes.stream(), CatalogMethods.LAST_SEEN, network);
     var disks = askAll(nodes.stream().filter(Node::isEngine), CatalogMethods.FOLLOWED, network);
+    for (String node : onSilentMachines(nodes, memories, scheduler)) {
+      memories.remove(node);
+      disks.remove(node);
+    }
     List<Running> running = new ArrayList<>();
     List<Witness> all = new ArrayList<>();
     Set<String> unheard = new TreeSet<>();
@@ -68,6 +78,25 @@ public record Witnesses(List<Running> running, List<Witness> all, Set<String> un
     }
     running.sort(Comparator.comparingLong(it -> -it.seen.latest().index()));
     return new Witnesses(running, all, unheard);
+  }
+
+  private static List<String> onSilentMachines(
+      List<Node> nodes, Map<String, CompletableFuture<Seen>> asked, Scheduler scheduler) {
+    Deadline deadline = scheduler.deadline(SIGN_OF_LIFE);
+    Set<String> silent =
+        nodes.stream()
+            .filter(it -> it.role().equals(Node.CATALOG))
+            .map(Node::machine)
+            .collect(Collectors.toSet());
+    for (Node node : nodes) {
+      CompletableFuture<Seen> answer = asked.get(node.name());
+      if (answer != null
+          && silent.contains(node.machine())
+          && scheduler.awaitDone(answer, deadline.remaining())) {
+        silent.remove(node.machine());
+      }
+    }
+    return nodes.stream().filter(it -> silent.contains(it.machine())).map(Node::name).toList();
   }
 
   private static <R> Map<String, CompletableFuture<R>> askAll(

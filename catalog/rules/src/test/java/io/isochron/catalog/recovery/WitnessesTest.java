@@ -15,6 +15,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Followed;
+import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimNetwork;
@@ -26,7 +27,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -52,7 +55,7 @@ class WitnessesTest {
                         clock.sleep(delay);
                         return Followed.NOTHING.havingDeletedBy(9);
                       }));
-          heard.set(Witnesses.ask(STATE, network));
+          heard.set(Witnesses.ask(STATE, network, clock));
         });
     return heard.get();
   }
@@ -73,6 +76,32 @@ class WitnessesTest {
     silent.requireHeardAsIn(silent);
     assertThatThrownBy(() -> silent.requireHeardAsIn(answeringAfter(Duration.ZERO)))
         .hasMessageContainingAll("nothing was recovered", "[row-1]");
+  }
+
+  @Test
+  void aMembersMachineThatGivesNoSignOfLifeIsNotWaitedFor() {
+    List<Node> nodes =
+        List.of(
+            Node.of("catalog-1", Node.CATALOG, "a", "off"), Node.of("row-1", "row", "b", "off"));
+    CatalogState state = after(CatalogState.UNFORMED, new Request.Bootstrap(new UUID(1, 1), nodes));
+    SimWorld world = new SimWorld(1);
+    world.run(
+        Duration.ofHours(1),
+        clock -> {
+          Network silent =
+              new Network() {
+                @Override
+                public <Q, R> CompletableFuture<R> call(
+                    String address, Method<Q, R> method, Q request, Duration timeout) {
+                  return new CompletableFuture<>();
+                }
+
+                @Override
+                public <Q, R> void serve(
+                    Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {}
+              };
+          assertThat(Witnesses.ask(state, silent, clock).unheard()).containsExactly("row-1");
+        });
   }
 
   private static CatalogState after(CatalogState state, Request request) {
