@@ -45,7 +45,7 @@ Many faults had been written down as limits, or as leads that nobody had tried. 
 | Fault | What was tried | Test |
 | --- | --- | --- |
 | Without a majority, one dead gateway ends reads of named deltas | [Passing over it](old-deltas-without-a-majority.md#with-a-dead-gateway) served a dropped view | `NoMajorityTest` |
-| A purge frees nothing while a member is down | [Freeing it](space-while-a-member-is-down.md) leaves that member's folder unfit for a recovery | `FullNodeTest` |
+| A purge frees nothing while a member that keeps its vote is down | [Freeing it](space-while-a-member-is-down.md) leaves that member's folder unfit for a recovery | `FullNodeTest` |
 | A statement gets 0A000 if its table is altered after its description | A query under snapshot isolation now reads its Parse's delta. The rest needs a lock for each Parse, which was not tried | `DescribedColumnsTest` |
 | `load --watch` saves half of a file that it never saw growing | [It looks like a finished one](limits-of-copies.md) | `IntakeTest` |
 | A snapshot takes over the rows of an original that has not run since | [It looks like the original](limits-of-copies.md) | `CopiedClusterTest` |
@@ -61,7 +61,7 @@ In each, two runs look the same to those who must decide, and a promise demands 
 
 | Limit | The other run |
 | --- | --- |
-| Of three members, one dies and one restarts, and commits stop | The restarted disk is old, and only the dead member has a delta |
+| Of three members, one dies and [soon after](restart-beside-a-dead-member.md) one loses power, and commits stop | The restarted disk is old, and only the dead member has a delta |
 | The first members start an old catalog if old disks hide that spares took votes, and nobody who saw that runs | An ordinary restart, with dead spares |
 | Gateways that are cut off, with every engine node that they reach, serve what a new gateway has revoked | The catalog is down, and they must serve. From its own side they are dead, and must be replaceable |
 | A recovery keeps changes that never committed | They were acknowledged, and all who knew are lost |

@@ -9,3 +9,6 @@ A recovery may go on from any one member's log, and then undoes the purges, trun
 | The same for truncations | Impossible once the floor has passed the log's last delta: no copy can go back to that |
 
 So the wait stays. It holds up no statement, and it ends when the member returns, is removed or loses its vote to a spare, or when a node runs short of room.
+
+Later, one of three members came to [lose its vote](restart-beside-a-dead-member.md) after two minutes even with no spare, which ends the wait too. The other two then both have every entry, so either is a whole log to recover from;
+the absent one's folder may no longer be. One of five, or the only member of a second zone, still keeps its vote and holds the space.

@@ -26,6 +26,7 @@ enum Case {
   RESHAPING(0, RandomFaults::reshaping),
   CATALOG_LOST(0, CatalogLoss::play),
   DEATH_AND_RESTART(0, run -> MemberFaults.play(run, MemberFaults::deathAndRestart)),
+  LONG_ABSENCE(0, run -> MemberFaults.play(run, MemberFaults::longAbsence)),
   LOST_LEADER(0, run -> MemberFaults.play(run, MemberFaults::lostLeader)),
   SLOW_LEADER(0, run -> MemberFaults.play(run, MemberFaults::slowLeader)),
   REAL_ENGINES(0, RealEngines::play),

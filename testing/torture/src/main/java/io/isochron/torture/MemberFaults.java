@@ -70,14 +70,21 @@ final class MemberFaults {
     }
   }
 
-  /** One member stays dead while the others restart in turn, also on an old disk. */
+  /**
+   * One member stays dead while the others restart in turn, also after a reboot or on an old disk.
+   */
   void deathAndRestart() {
     String dead = pick(members);
     rig.kill(dead);
-    for (int turn = 0; turn < 4; turn++) {
+    for (int turn = 0; turn < 3; turn++) {
       awaitCommits();
       String other = pick(except(members, List.of(dead)));
-      rig.kill(other);
+      if (turn % 2 == 0) {
+        rig.kill(other);
+      } else {
+        rig.stop(other);
+        harm.eraseMemory(other);
+      }
       comeBack(other);
     }
     String leader = rig.leader();
@@ -86,13 +93,39 @@ final class MemberFaults {
     comeBack(follower);
   }
 
+  /** One member stays dead until it has lost its vote. Then each of the others loses everything. */
+  void longAbsence() {
+    String dead = pick(members);
+    rig.kill(dead);
+    Patience.sleep(Duration.ofMinutes(1));
+    awaitVoters(members.size() - 1);
+    for (String other : except(members, List.of(dead))) {
+      awaitCommits();
+      rig.wipe(other);
+      harm.eraseMemory(other);
+      comeBack(other);
+    }
+    long began = System.nanoTime();
+    rig.start(dead);
+    awaitVoters(members.size());
+    note(dead + " votes again", began);
+    rig.kill(pick(except(members, List.of(dead))));
+    awaitCommits();
+  }
+
+  private void awaitVoters(int count) {
+    rig.patience()
+        .until(
+            count + " members vote",
+            () -> rig.ask("SELECT name FROM sys.nodes WHERE votes").size() == count);
+    awaitCommits();
+  }
+
   private void comeBack(String member) {
     long began = System.nanoTime();
     rig.start(member);
     rig.run("UPSERT INTO probe VALUES (1)");
     note("writes are back", began);
-    // It vouches for the other once it has asked that one.
-    Patience.sleep(Duration.ofSeconds(1));
   }
 
   /** The leader is killed, and the next one freezes. */

@@ -40,7 +40,7 @@ final class LeaderWatch {
   /** One may be a connection that broke. */
   private static final int REFUSALS = 2;
 
-  /** A leader hands over if it loses this share of its time, and another a third as much. */
+  /** A leader hands over if it loses this share of its time, and another half as much. */
   private static final int SLOW_PERCENT = 30;
 
   private static final Duration LEAST_REST = Duration.ofSeconds(5);
@@ -87,7 +87,7 @@ final class LeaderWatch {
   private Pulse pulse() {
     boolean leads = log.name().equals(log.leader());
     return new Pulse(
-        log.term(), leads, missesLeader && !leads ? log.lastPosition() : null, lost.mostPercent());
+        log.term(), leads, missesLeader && !leads ? log.lastPosition() : null, lost.meanPercent());
   }
 
   private void watch() {
@@ -223,7 +223,7 @@ final class LeaderWatch {
     }
     askOthers(Set.of(log.name()));
     Map<String, Pulse> prompt = new TreeMap<>(pulses);
-    prompt.values().removeIf(pulse -> 3 * pulse.lostPercent() > own);
+    prompt.values().removeIf(pulse -> 2 * pulse.lostPercent() > own);
     // The others must be a majority by themselves, or the next leader would wait for this one too.
     if (log.voters().names().carries(prompt::containsKey)) {
       Map<String, Long> held = log.followers();

@@ -32,7 +32,7 @@ final class LostTime {
     return Arrays.stream(percents).min().orElseThrow();
   }
 
-  synchronized int mostPercent() {
-    return Arrays.stream(percents).max().orElseThrow();
+  synchronized int meanPercent() {
+    return Arrays.stream(percents).sum() / PERIODS;
   }
 }

@@ -122,7 +122,7 @@ final class MemberMethods {
    * For a {@link LeaderWatch}.
    *
    * @param missesLeaderAt where its log ends, if its leader has been silent for too long
-   * @param lostPercent the most of its {@link LostTime}
+   * @param lostPercent the mean of its {@link LostTime}
    */
   @Since(5)
   record Pulse(long term, boolean leads, @Nullable Position missesLeaderAt, int lostPercent) {}

@@ -68,6 +68,16 @@ class TwoVotersTest {
   }
 
   @Test
+  void deletionsNoLongerWaitForIt() {
+    members.stop(absent);
+    members.commit(gateway, 3);
+    long index = gateway.state().index();
+    members.await(
+        "every voter has the last entry",
+        () -> members.member(members.leaderAmong(two)).running().replicated().index() >= index);
+  }
+
+  @Test
   void oneThatWasOnlyCutOffVotesAgain() {
     members.cut(absent, THREE);
     awaitVoters(two);

@@ -2,6 +2,7 @@ package io.isochron.torture.faults;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 
@@ -41,6 +42,16 @@ public record MemberHarm(Rig rig) {
       throw new UncheckedIOException(e);
     }
     shell.onExit().join();
+  }
+
+  /** Takes from a stopped member what a reboot would: its page of this machine's memory. */
+  public void eraseMemory(String node) {
+    String pages =
+        Rig.shell(
+            "grep -lF '%s/' /dev/shm/isochron-$(id -u)/* || true"
+                .formatted(rig.dataFolder(node).toAbsolutePath()));
+    pages.lines().filter(it -> it.startsWith("/dev/shm/")).map(Path::of).forEach(Folders::delete);
+    rig.note("erased the memory of " + node);
   }
 
   /** Kills a node, and gives it the disk that it had before something happened. */

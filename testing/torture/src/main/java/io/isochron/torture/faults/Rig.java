@@ -214,6 +214,16 @@ public final class Rig implements AutoCloseable {
     cluster.kill(node);
   }
 
+  /** Asks a node to stop, as a service manager would, and waits for that. */
+  public void stop(String node) {
+    long pid = pid(node);
+    note("stop " + node);
+    killed.add(node);
+    shell("kill -TERM " + pid);
+    patience().until(node + " has ended", () -> !cluster.pids().containsKey(node));
+    cluster.kill(node);
+  }
+
   /** Ends every node in the same instant, as nearly as may be. */
   public void killAll() {
     killed.addAll(nodes());
