@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A window's entries are numbered run by run, and {@link #order} sorts them by key and delta.
  */
 final class RunMerge {
-  /** What all the cursors read ahead together, unless they are very many. */
+  /** About what all the cursors read ahead together, unless they are very many. */
   private static final int READ_AHEAD_BYTES = 1 << 20;
 
   private static final int LEAST_READ_AHEAD_BYTES = 16 << 10;
@@ -50,6 +50,7 @@ final class RunMerge {
 
   private final List<RunCursor> cursors = new ArrayList<>();
   private final List<Run> followers;
+  private final long entries;
   private final boolean needsKeys;
   private final RowUnpacker unpacker = new RowUnpacker();
   private byte[] least;
@@ -61,8 +62,15 @@ final class RunMerge {
    * @param followers those of the runs that may leave out the keys that no other has
    */
   RunMerge(List<Run> runs, List<Run> followers, KeyRange range, boolean withKeys) {
-    int readAhead = Math.max(LEAST_READ_AHEAD_BYTES, READ_AHEAD_BYTES / Math.max(4, runs.size()));
-    runs.forEach(run -> cursors.add(new RunCursor(run, range.to(), readAhead)));
+    entries = MergePolicy.entries(runs);
+    for (Run run : runs) {
+      int readAhead = share(run, READ_AHEAD_BYTES, runs.size());
+      cursors.add(
+          new RunCursor(
+              run,
+              range.to(),
+              Math.clamp(readAhead, LEAST_READ_AHEAD_BYTES, READ_AHEAD_BYTES / 4)));
+    }
     this.followers = followers;
     least = range.from();
     needsKeys =
@@ -75,15 +83,28 @@ final class RunMerge {
     this(runs, List.of(), KeyRange.ALL, true);
   }
 
+  /**
+   * An equal share among so many runs, or for a large one its share by size. Else it would end each
+   * window so soon that the others had hardly an entry there, and each must be searched all the
+   * same.
+   */
+  private int share(Run run, int whole, int runs) {
+    return (int)
+        Math.max(Math.ceilDiv(whole, runs), whole * run.footer().entries() / Math.max(1, entries));
+  }
+
+  private int mostEntries(RunCursor cursor) {
+    return Math.min(Batch.ROWS, share(cursor.run, MOST_ENTRIES, cursors.size()));
+  }
+
   /** Moves to the next window, if there is one. */
   boolean advance() {
     if (!fillCursors()) {
       return false;
     }
-    int share = cursors.size() == 1 ? Batch.ROWS : Math.ceilDiv(MOST_ENTRIES, cursors.size());
     RunCursor.Place bound = null;
     for (RunCursor cursor : cursors) {
-      RunCursor.Place after = cursor.after(share);
+      RunCursor.Place after = cursor.after(mostEntries(cursor));
       bound = after != null && (bound == null || after.isBefore(bound)) ? after : bound;
     }
     size = 0;
@@ -93,7 +114,7 @@ final class RunMerge {
     tos.truncate(0);
     ops.truncate(0);
     for (RunCursor cursor : cursors) {
-      int end = Math.min(cursor.end, cursor.next + share);
+      int end = Math.min(cursor.end, cursor.next + mostEntries(cursor));
       take(
           cursor,
           bound == null
