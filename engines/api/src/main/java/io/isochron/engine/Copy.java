@@ -99,6 +99,11 @@ public interface Copy extends AutoCloseable {
     return false;
   }
 
+  /** The same for a few keys, which may be in memory though others are not. */
+  default boolean looksUpInMemory(long delta, List<byte[]> keys) {
+    return looksUpInMemory(delta);
+  }
+
   /**
    * Where its rows at the applied delta lie in shared memory, or null if they do not. Does not
    * block.

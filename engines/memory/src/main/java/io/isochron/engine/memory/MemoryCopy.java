@@ -15,6 +15,7 @@ import io.isochron.engine.rows.Merges;
 import io.isochron.engine.rows.Run;
 import io.isochron.engine.rows.RunCopy;
 import io.isochron.engine.rows.Runs;
+import io.isochron.engine.rows.packing.PackedRows;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A copy whose recent deltas are {@link ResidentRows}. Each delta is also written as a run, so a
  * checkpoint has only to sync. Those runs answer what memory cannot: reads of the deltas that it
- * has forgotten, and all reads while the copy does not fit.
+ * has forgotten, and while the copy does not fit, all reads but those of its {@link HotRows}.
  */
 final class MemoryCopy implements Copy {
   private static final MergePolicy IN_UPKEEP = new MergePolicy(8, 0.33, 0.4);
@@ -40,6 +41,7 @@ final class MemoryCopy implements Copy {
 
   private final RunCopy runs;
   private final Residents residents;
+  private final HotRows hot;
   private volatile ResidentRows resident;
 
   /** Until then it does not count as a copy that memory is too short for. */
@@ -51,6 +53,7 @@ final class MemoryCopy implements Copy {
   private MemoryCopy(RunCopy runs, Residents residents) {
     this.runs = runs;
     this.residents = residents;
+    hot = new HotRows(residents, () -> runs.read(Runs::currentBytes));
     resident = residents.admit(runs);
     resident.evict();
   }
@@ -119,10 +122,25 @@ final class MemoryCopy implements Copy {
       if (resident.hasGrown()) {
         resident.merge(isShort() ? WHEN_SHORT : IN_APPLY);
       }
-      runs.apply(delta, changes, run);
+      hot.during(() -> runs.apply(delta, changes, alsoForgetting(run)));
     } finally {
       writing.unlock();
     }
+  }
+
+  private RunCopy.Observer alsoForgetting(RunCopy.Observer run) {
+    return new RunCopy.Observer() {
+      @Override
+      public void add(PackedRows rows) {
+        hot.forget(rows);
+        run.add(rows);
+      }
+
+      @Override
+      public void finish() {
+        run.finish();
+      }
+    };
   }
 
   @Override
@@ -139,7 +157,7 @@ final class MemoryCopy implements Copy {
     ResidentRows rows = resident;
     List<StoredRow> found = rows.lookup(delta, keys);
     if (found == null) {
-      return runs.lookup(delta, keys);
+      return FoundRows.inTurn(keys.size(), key -> lookUpEvicted(delta, keys.get(key)));
     }
     if (rows.isWholeAt(delta)) {
       return found;
@@ -152,9 +170,28 @@ final class MemoryCopy implements Copy {
                 : runs.lookup(delta, BytesVector.of(keys.get(key))).getFirst());
   }
 
+  private StoredRow lookUpEvicted(long delta, byte[] key) {
+    StoredRow row = hot.find(key, delta);
+    if (row == null) {
+      long ticket = hot.ticket();
+      boolean isCurrent = delta >= runs.applied();
+      row = runs.lookup(delta, BytesVector.of(key)).getFirst();
+      if (isCurrent) {
+        hot.offer(key, row, ticket);
+      }
+    }
+    return row;
+  }
+
   @Override
   public boolean looksUpInMemory(long delta) {
     return resident.isWholeAt(delta);
+  }
+
+  @Override
+  public boolean looksUpInMemory(long delta, List<byte[]> keys) {
+    return looksUpInMemory(delta)
+        || resident.isEvicted() && keys.stream().allMatch(key -> hot.find(key, delta) != null);
   }
 
   @Override
@@ -177,6 +214,11 @@ final class MemoryCopy implements Copy {
   @Override
   public boolean maintain() {
     boolean inMemory = resident.isEvicted() ? tryToReturn() : resident.merge(upkeepPolicy());
+    if (resident.isEvicted()) {
+      hot.resize();
+    } else {
+      hot.clear();
+    }
     boolean more = runs.maintain() || inMemory;
     residents.memory.trim();
     while (!more && residents.memory.prepareSlab()) {
@@ -223,6 +265,7 @@ final class MemoryCopy implements Copy {
   public void close() {
     residents.countCopies(awaitsFirstLoad ? 0 : -1);
     resident.evict();
+    hot.clear();
     runs.close();
   }
 }

@@ -201,7 +201,7 @@ final class ResidentRows {
     return built.getFirst();
   }
 
-  private static boolean fits(Runnable step) {
+  static boolean fits(Runnable step) {
     try {
       step.run();
       return true;

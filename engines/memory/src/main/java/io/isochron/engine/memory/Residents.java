@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The copies whose rows are in memory. When the budget is full the largest go first, so a table
@@ -21,6 +22,7 @@ final class Residents {
   final BufferPool<HashIndex.Builder> indexBuilders;
 
   private final Set<ResidentRows> all = new LinkedHashSet<>();
+  private final AtomicInteger withHotRows = new AtomicInteger();
   private int copies;
 
   Residents(OffHeap memory, long spareHeapBytes) {
@@ -56,6 +58,15 @@ final class Residents {
     return all.stream().max(Comparator.comparingLong(ResidentRows::memoryBytes));
   }
 
+  void countHotRows(int more) {
+    withHotRows.addAndGet(more);
+  }
+
+  /** What one copy's {@link HotRows} may take. Together they get half the budget. */
+  long hotRowsShare() {
+    return memory.budget() / 2 / Math.max(1, withHotRows.get());
+  }
+
   /** Counts the copies that are open, in memory or not. */
   synchronized void countCopies(int more) {
     copies += more;
@@ -65,7 +76,8 @@ final class Residents {
     return copies <= all.size()
         ? Optional.empty()
         : Optional.of(
-            ("its %d MiB for rows are full, so it serves the %d largest of its %d copies from disk;"
+            ("its %d MiB for rows are full, so it serves the %d largest of its %d copies from disk,"
+                    + " apart from the rows in use;"
                     + " give it more memory, add a memory node, or take a table out of this engine")
                 .formatted(memory.budget() >> 20, copies - all.size(), copies));
   }

@@ -29,6 +29,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the memory engine answers without its disk, and how it keeps to its budget. */
 class MemoryEngineTest {
@@ -146,6 +148,47 @@ class MemoryEngineTest {
   }
 
   @Test
+  void theRowsInUseOfACopyThatDoesNotFitStayInMemory() {
+    apply(copy, upserts(range(0, 200_000)));
+    assertThat(copy.looksUpInMemory(1)).isFalse();
+    long[] busy = range(0, 500).map(n -> 397 * n).toArray();
+    writers(copy, 1, busy);
+    // Several times what fits is read once, between reads of the busy rows.
+    for (long first = 0; first < 100_000; first += 5000) {
+      writers(copy, 1, range(first, first + 5000).toArray());
+      long read = disk.bytesRead();
+      assertThat(writers(copy, 1, busy)).containsOnly(1L);
+      assertThat(disk.bytesRead()).isEqualTo(read);
+      assertThat(engine.memory().orElseThrow().usedBytes()).isLessThan(6 << 20);
+    }
+    assertThat(copy.looksUpInMemory(1, List.of(keys(397).get(0)))).isTrue();
+    assertThat(copy.looksUpInMemory(1, List.of(keys(199_999).get(0)))).isFalse();
+
+    apply(copy, upserts(LongStream.of(397)));
+    apply(copy, deletes(LongStream.of(794)));
+    for (int round = 0; round < 2; round++) {
+      assertThat(writers(copy, 1, 0, 397, 794)).containsExactly(1L, 1L, 1L);
+      assertThat(writers(copy, 3, 0, 397, 794)).containsExactly(1L, 2L, 0L);
+    }
+    copy.close();
+    assertThat(engine.memory().orElseThrow().usedBytes()).isZero();
+    copy = engine.open(ID);
+  }
+
+  @Test
+  void aRowThatIsReadWhileAnApplyReplacesItIsNotKept() {
+    apply(copy, upserts(range(0, 200_000)));
+    BatchCursor changes = upserts(range(0, 30_000));
+    apply(
+        copy,
+        () -> {
+          assertThat(writers(copy, 1, 0)).containsExactly(1L);
+          return changes.next();
+        });
+    assertThat(writers(copy, 2, 0)).containsExactly(2L);
+  }
+
+  @Test
   void aMergeThatCannotFitIsNotBegunAndNewerRunsStillMerge() {
     apply(copy, upserts(range(0, 100_000)));
     apply(copy, upserts(range(0, 25_000)));
@@ -249,9 +292,10 @@ class MemoryEngineTest {
         .isEqualTo(LongStream.of(all).mapToObj(n -> 1 - n % 2).toList());
   }
 
-  @Test
-  void lookupsStayRightWhileMemoryIsMovedAndReused() {
-    apply(copy, upserts(range(0, 500)));
+  @ParameterizedTest
+  @ValueSource(ints = {500, 200_000})
+  void lookupsStayRightWhileMemoryIsMovedAndReused(int rows) {
+    apply(copy, upserts(range(0, rows)));
     AtomicBoolean applying = new AtomicBoolean(true);
     long[] all = range(0, 500).toArray();
     Runnable reader =

@@ -82,7 +82,7 @@ public final class LookupServer {
           return views.fromDisk(request.timeout(), () -> answer(request));
         }
         if (request.keys().size() <= FEW_KEYS
-            && handle.copy().looksUpInMemory(view.engineDelta())) {
+            && handle.copy().looksUpInMemory(view.engineDelta(), request.keys())) {
           return CompletableFuture.completedFuture(answer(handle, view, request));
         }
       }
