@@ -254,7 +254,8 @@ final class SimCluster {
         plant.in(
             node.engine()
                 .openShared(
-                    WriteBackDisk.over(disk.folder("engine"), WRITE_BACK_BYTES), 256 << 20));
+                    WriteBackDisk.over(disk.folder("engine"), WRITE_BACK_BYTES),
+                    node.engineBytes()));
     if (engine.memory().isPresent()) {
       node.freeMemory = engine::close;
     }

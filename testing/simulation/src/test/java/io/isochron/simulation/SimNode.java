@@ -7,6 +7,7 @@ import io.isochron.coordinator.read.Progress;
 import io.isochron.coordinator.read.Reads;
 import io.isochron.coordinator.write.Writes;
 import io.isochron.engine.EngineProvider;
+import io.isochron.engine.column.ColumnProvider;
 import io.isochron.gateway.activity.Connections;
 import io.isochron.gateway.traffic.Traffic;
 import io.isochron.nodeapi.Peers;
@@ -23,6 +24,12 @@ final class SimNode {
 
   final Node member;
   final SimDisk disk;
+
+  /** Segments here are small, so some nodes give all a locator, and the others those in use. */
+  private final long surelyLocatedRows;
+
+  private final boolean isCramped;
+
   SimProcess process;
   Runnable freeMemory = () -> {};
   boolean paused;
@@ -58,13 +65,23 @@ final class SimNode {
     String name = role + "-" + number;
     member = Node.of(name, role, name, machineOf.apply(name)).inZone(zone);
     disk = new SimDisk(seed);
+    isCramped = seed % 3 == 0;
+    surelyLocatedRows = seed % 2 == 0 ? 1 : Long.MAX_VALUE;
   }
 
   String name() {
     return member.name();
   }
 
+  /** Some memory nodes are too small for their copies, and keep only the rows in use. */
+  long engineBytes() {
+    return member.role().equals("memory") && isCramped ? 24 << 10 : 256 << 20;
+  }
+
   EngineProvider engine() {
+    if (member.role().equals("column")) {
+      return new ColumnProvider(1, surelyLocatedRows);
+    }
     return ServiceLoader.load(EngineProvider.class).stream()
         .map(ServiceLoader.Provider::get)
         .filter(it -> it.name().equals(member.role().equals(SERVER) ? "row" : member.role()))

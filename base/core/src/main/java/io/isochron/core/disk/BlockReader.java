@@ -95,6 +95,11 @@ public final class BlockReader implements AutoCloseable {
     file.prefetch(position, length);
   }
 
+  /** See {@link Disk.Input#view}. */
+  public FileView view() {
+    return file.view();
+  }
+
   /** The payload that {@link BlockWriter#finish} wrote. */
   public ByteSource footer() {
     long trailer = size() - BlockRef.FRAMING_BYTES - Integer.BYTES;

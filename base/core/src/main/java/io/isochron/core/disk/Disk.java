@@ -85,6 +85,11 @@ public interface Disk {
     /** Says that these bytes will soon be read, and those around them perhaps not. */
     default void prefetch(long position, long length) {}
 
+    /** For a file that is finished and synced. The caller closes it before this. */
+    default FileView view() {
+      return FileView.byReads(this);
+    }
+
     /** Makes durable what has been appended to this file, even if its writer has closed. */
     void sync();
 

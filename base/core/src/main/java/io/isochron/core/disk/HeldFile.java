@@ -256,6 +256,12 @@ final class HeldFile {
     }
 
     @Override
+    public FileView view() {
+      Disk.Input file = written;
+      return file != null ? file.view() : FileView.byReads(this);
+    }
+
+    @Override
     public void sync() {
       HeldFile.this.sync();
     }

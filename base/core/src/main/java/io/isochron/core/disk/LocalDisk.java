@@ -262,6 +262,18 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public FileView view() {
+      FileChannel channel = acquire();
+      try {
+        return MappedView.of(file.path(), channel);
+      } catch (IOException _) {
+        return FileView.byReads(this); // Not every file system can map. Reads report any fault.
+      } finally {
+        file.release();
+      }
+    }
+
+    @Override
     public long size() {
       FileChannel channel = acquire();
       try {

@@ -130,6 +130,10 @@ final class NarrowBytes {
     }
   }
 
+  KeysInFile.Text inFile(long position) {
+    return new KeysInFile.Text(position + start, length, width, mask(width), base);
+  }
+
   boolean isNarrow() {
     return width < Byte.SIZE;
   }

@@ -128,6 +128,11 @@ final class NumberStrings implements PackedStrings {
     }
   }
 
+  @Override
+  public KeysInFile inFile(long position) {
+    return new KeysInFile.Numbers(numbers.count(), length, numbers.inFile(position));
+  }
+
   private BytesVector strings(long[] values) {
     byte[] data = new byte[values.length * length + NarrowBytes.SLACK];
     int[] offsets = new int[values.length + 1];

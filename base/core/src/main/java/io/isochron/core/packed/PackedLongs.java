@@ -106,6 +106,10 @@ final class PackedLongs {
     return count;
   }
 
+  KeysInFile.Longs inFile(long position) {
+    return new KeysInFile.Longs(position + start, width, base, step);
+  }
+
   long max() {
     return base + step * largest;
   }
@@ -246,8 +250,15 @@ final class PackedLongs {
     if (width == 0) {
       Arrays.fill(values, base);
     } else {
+      byte[] in = bytes;
+      int at = start;
+      long bits = width;
+      long least = base;
+      long unit = step;
+      long kept = mask;
       for (int i = 0; i < selected; i++) {
-        values[i] = extract(indexes[i]);
+        long bit = indexes[i] * bits;
+        values[i] = least + unit * (Bytes.getLong(in, at + (int) (bit >>> 3)) >>> (bit & 7) & kept);
       }
     }
     return values;

@@ -63,4 +63,9 @@ sealed interface PackedStrings permits PlainStrings, NumberStrings, DictionarySt
   default int compare(int index, byte[] value) {
     return select(new int[] {index}, 1).compare(0, value);
   }
+
+  /** See {@link PackedVector#inFile}. */
+  default @Nullable KeysInFile inFile(long position) {
+    return null;
+  }
 }

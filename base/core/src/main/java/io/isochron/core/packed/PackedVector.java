@@ -160,6 +160,19 @@ public final class PackedVector {
     numbers().unpack(from, to, out, 0);
   }
 
+  /** Writes a column of longs that has no NULL to the start of an array. */
+  public void longs(long[] out) {
+    longs().unpack(0, rows(), out, 0);
+  }
+
+  /**
+   * Where its strings lie in a file, from which its array was read at this position. Null if some
+   * are NULL, or in a dictionary.
+   */
+  public @Nullable KeysInFile inFile(long position) {
+    return strings != null && presence.isFull() ? strings.inFile(position) : null;
+  }
+
   PackedLongs numbers() {
     return ((NumberStrings) requireNonNull(strings)).numbers();
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Strings end to end, less the prefix that all share, with their lengths packed. */
 final class PlainStrings implements PackedStrings {
   /** Where lengths differ, the start of every so many strings is stored too. */
-  private static final int STRIDE = 32;
+  static final int STRIDE = 32;
 
   /** Reading a string by itself costs about as much as unpacking this many. */
   private static final int COST_OF_ONE = 16;
@@ -201,6 +201,16 @@ final class PlainStrings implements PackedStrings {
     int length = (int) lengths.get(index);
     return Arrays.compareUnsigned(
         text.unpack(from, from + length), 0, length, value, shared, value.length);
+  }
+
+  @Override
+  public KeysInFile inFile(long position) {
+    return new KeysInFile.Plain(
+        count,
+        prefix,
+        lengths.inFile(position),
+        marks == null ? null : marks.inFile(position),
+        text.inFile(position));
   }
 
   private int start(int index) {

@@ -55,6 +55,11 @@ record Part(Run run) implements Piece {
     return (1 + (Hash.of(run.chunks().getLast().lastKey()) & 0xFFFF) / 65_536.0) * 2 / 3;
   }
 
+  /** A guess, by its last key. */
+  boolean hasShortKeys() {
+    return run.chunks().getLast().lastKey().length <= Long.BYTES;
+  }
+
   /** Some columns of the rows in a range, as they are stored. */
   BatchCursor read(KeyRange range, int[] ids, LongConsumer memory) {
     return run.read(

@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Parts that never change, of which a newer one overrides an older one key by key. */
 final class PartLayout implements Layout<Part> {
@@ -26,14 +25,20 @@ final class PartLayout implements Layout<Part> {
   private static final int MANY_DELTAS = 32;
 
   /** It is then due once the newer rows are about one in this many of the oldest part's. */
-  private static final int NEWER_SHARE = 8;
+  private static final int NEWER_SHARE = 4;
+
+  /** Up to one row in this many, new keys are sooner sought than all keys matched again. */
+  private static final int NEW_SHARE = 8;
+
+  /** The same for keys that are numbers, which a sweep matches many times faster. */
+  private static final int NEW_NUMBERS_SHARE = 128;
 
   private final AtomicLong deltasSinceAllMerged = new AtomicLong();
 
   private final MergePolicy policy;
 
   /** What the last whole scan of the latest delta found. */
-  private volatile @Nullable Overridden overridden;
+  private volatile Overridden overridden = new Overridden(List.of(), 0);
 
   PartLayout(RunStore store) {
     policy = store.policy();
@@ -47,7 +52,6 @@ final class PartLayout implements Layout<Part> {
   @Override
   public Apply<Part> apply(long delta, List<Part> parts) {
     deltasSinceAllMerged.incrementAndGet();
-    overridden = null;
     DeltaColumn since = new DeltaColumn(delta);
     DeltaColumn begins = new DeltaColumn(delta);
     return changes -> Part.rowsOf(changes, since.of(changes.rows()), begins.of(changes.rows()));
@@ -56,14 +60,13 @@ final class PartLayout implements Layout<Part> {
   @Override
   public Apply<Part> apply(DeltaGroup group, List<Part> parts) {
     deltasSinceAllMerged.incrementAndGet();
-    overridden = null;
     return changes -> Part.rowsOf(changes, group.since(), changes.longs(ColumnIds.SYS_FROM));
   }
 
   @Override
   public List<BatchCursor> scan(List<Part> parts, Scan scan, long applied, LongConsumer memory) {
     if (!scan.ordered() && scan.first() >= applied && parts.size() > 1) {
-      return List.of(scanLatest(parts, scan, memory));
+      return List.of(scanLatest(parts, scan, applied, memory));
     }
     List<Part> begun = begunBy(parts, scan.last());
     if (!scan.ordered() || scan.changedOnly() || ValidityBounds.of(scan).firstFrom() > 1) {
@@ -73,21 +76,33 @@ final class PartLayout implements Layout<Part> {
     return List.of(new MergedVersions(begun, scan, memory).map(versions -> wanted(versions, scan)));
   }
 
-  private BatchCursor scanLatest(List<Part> parts, Scan scan, LongConsumer memory) {
+  private BatchCursor scanLatest(List<Part> parts, Scan scan, long applied, LongConsumer memory) {
     Overridden known = overridden;
-    if (known != null && known.describes(parts)) {
-      return known.scan(scan, memory);
+    if (known.describes(parts, applied)) {
+      return known.scan(parts.size(), scan, memory);
     }
-    Overridden findings = new Overridden(parts);
-    Sweep sweep = Sweep.ofLatest(parts, scan, findings, memory);
-    boolean coversAll = scan.keys().from().length == 0 && scan.keys().to() == null;
-    return () -> {
-      Batch batch = sweep.next();
-      if (batch == null && coversAll) {
-        overridden = findings;
-      }
-      return batch;
-    };
+    Overridden findings = new Overridden(parts, applied);
+    if (scan.keys().from().length > 0 || scan.keys().to() != null) {
+      return Sweep.ofLatest(parts, 0, scan, findings, memory);
+    }
+    int knows = known.knows(parts, applied);
+    int share = parts.getFirst().hasShortKeys() ? NEW_NUMBERS_SHARE : NEW_SHARE;
+    int older = share * weight(parts.subList(knows, parts.size())) <= weight(parts) ? knows : 0;
+    // The newer parts go first, so that a reader of a few rows waits for no search.
+    return BatchCursor.chain(
+        List.of(
+            () -> Sweep.ofLatest(parts, older, scan, findings, memory),
+            () -> {
+              if (older > 0) {
+                findings.update(older, known, memory);
+              }
+              overridden = findings;
+              return findings.scan(older, scan, memory);
+            }));
+  }
+
+  private static long weight(List<Part> parts) {
+    return parts.stream().mapToLong(Part::weight).sum();
   }
 
   private static Batch wanted(Batch versions, Scan scan) {
@@ -127,7 +142,7 @@ final class PartLayout implements Layout<Part> {
    */
   @Override
   public List<Part> overdue(List<Part> parts) {
-    long newer = parts.stream().skip(1).mapToLong(Part::weight).sum();
+    long newer = parts.isEmpty() ? 0 : weight(parts.subList(1, parts.size()));
     if (newer == 0) {
       return List.of();
     }
@@ -142,7 +157,8 @@ final class PartLayout implements Layout<Part> {
 
   @Override
   public BatchCursor merge(List<Part> parts, Scan everything, boolean oldest) {
-    overridden = null;
+    Overridden older = overridden.before(parts.getFirst());
+    overridden = older;
     if (oldest) {
       deltasSinceAllMerged.set(0);
     }

@@ -31,23 +31,25 @@ final class Sweep implements BatchCursor {
   /** In an ordered sweep, what is left of the last window's rows. */
   private BatchCursor window = () -> null;
 
-  private Sweep(List<Part> parts, Scan scan, @Nullable Overridden findings, LongConsumer memory) {
+  private Sweep(
+      List<Part> parts, int first, Scan scan, @Nullable Overridden findings, LongConsumer memory) {
     this.scan = scan;
     this.findings = findings;
-    for (int part = parts.size() - 1; part >= 0; part--) {
+    for (int part = parts.size() - 1; part >= first; part--) {
       readers.add(new PartReader(part, parts.get(part), scan.keys(), memory));
     }
     readers.removeIf(PartReader::hasEnded);
   }
 
-  /** The current rows of all a copy's parts, in no order. When a row ended does not matter then. */
-  static Sweep ofLatest(List<Part> parts, Scan scan, Overridden findings, LongConsumer memory) {
-    return new Sweep(parts, scan, findings, memory);
+  /** The current rows of a copy's parts from one on, in no order, whenever the others ended. */
+  static Sweep ofLatest(
+      List<Part> parts, int first, Scan scan, Overridden findings, LongConsumer memory) {
+    return new Sweep(parts, first, scan, findings, memory);
   }
 
   /** The rows of all these parts, in order if the scan is. */
   static Sweep ofAll(List<Part> parts, Scan scan, LongConsumer memory) {
-    return new Sweep(parts, scan, null, memory);
+    return new Sweep(parts, 0, scan, null, memory);
   }
 
   @Override

@@ -25,7 +25,7 @@ class RewriteTurnsTest {
 
   /** The smaller deltas are due by their rows, and the larger by their number. */
   @ParameterizedTest
-  @ValueSource(ints = {ROWS / 250, ROWS / 40})
+  @ValueSource(ints = {ROWS / 125, ROWS / 40})
   void shardsOnDifferentNodesAreRewrittenAfterDifferentDeltas(int deltaRows) {
     Map<Long, Long> shardsByDelta =
         IntStream.range(0, SHARDS)

@@ -1,89 +1,78 @@
 package io.isochron.engine.column;
 
 import io.isochron.core.batch.LongVector;
-import io.isochron.engine.columns.ColumnChunk;
+import io.isochron.engine.columns.KeyChunks;
 import io.isochron.engine.columns.KeyProbe;
-import io.isochron.engine.columns.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
-/** A segment that is getting more stamps, which nobody else sees yet. One thread. */
+/** The stamps that ascending keys put on a segment, which nobody else sees yet. One thread. */
 final class SegmentDraft {
-  /** Keys that fall in chunks this close together are quicker sought by reading all between. */
-  private static final int NEAR_CHUNKS = 8;
-
-  private final Run run;
-  private final Stamps[] stamps;
+  private final Segment original;
+  private final KeyChunks chunks;
   private final Stamp.Packer packer;
+  private final Sheet.Builder sheet = new Sheet.Builder();
+  private final long locatedRows;
   private long ended;
-  private long memoryBytes;
-
-  // Neighbouring batches of keys often fall in the same chunk.
-  private int lastIndex = -1;
-  private @Nullable ColumnChunk lastChunk;
-  private int prefetchedTo;
 
   SegmentDraft(Segment original, Stamp.Packer packer) {
+    this.original = original;
     this.packer = packer;
-    run = original.run();
-    stamps = original.stamps().clone();
-    ended = original.ended();
-    memoryBytes = original.memoryBytes();
+    locatedRows = original.run().hasLocator() ? original.weight() : 0;
+    chunks = new KeyChunks(original.run());
   }
 
-  /** Ends the rows of a probe's keys, and settles the keys that it finds. */
+  /** Ends the current rows of a probe's keys, and settles the keys that had one. */
   void stamp(long delta, KeyProbe probe) {
-    probe.seek(
-        run,
-        this::chunk,
-        (index, _, keys, rows, count) -> {
-          for (int i = 0; i < count; i++) {
-            probe.settle(keys[i]);
-          }
-          stamp(delta, index, rows, count);
-        });
+    findLive(probe, (index, _, rows, count) -> sheet.add(index, packer.pack(delta, rows, count)));
   }
 
   /** The same, with a delta for each of the probe's keys. */
   void stamp(LongVector deltas, KeyProbe probe) {
-    probe.seek(
-        run,
-        this::chunk,
-        (index, _, keys, rows, count) -> {
+    findLive(
+        probe,
+        (index, keys, rows, count) -> {
           Map<Long, List<Integer>> byDelta = new TreeMap<>();
           for (int i = 0; i < count; i++) {
-            probe.settle(keys[i]);
             byDelta.computeIfAbsent(deltas.get(keys[i]), _ -> new ArrayList<>()).add(rows[i]);
           }
           byDelta.forEach(
-              (delta, ended) ->
-                  stamp(delta, index, ended.stream().mapToInt(row -> row).toArray(), ended.size()));
+              (delta, its) ->
+                  sheet.add(
+                      index,
+                      packer.pack(delta, its.stream().mapToInt(row -> row).toArray(), its.size())));
         });
   }
 
-  /** Ends the first {@code count} of these rows of a chunk, and overwrites {@code rows}. */
-  void stamp(long delta, int index, int[] rows, int count) {
-    Stamps before = stamps[index];
-    stamps[index] = before.with(delta, rows, count, packer);
-    ended += stamps[index].count() - before.count();
-    memoryBytes += stamps[index].memoryBytes() - before.memoryBytes();
+  private void findLive(KeyProbe probe, KeyProbe.RowVisitor ender) {
+    probe.locate(
+        chunks,
+        (index, keys, rows, count) -> {
+          int live = original.stamps().keepLive(index, keys, rows, count);
+          for (int i = 0; i < live; i++) {
+            probe.settle(keys[i]);
+          }
+          if (live > 0) {
+            ender.visit(index, keys, rows, live);
+            ended += live;
+          }
+        });
   }
 
-  Segment segment() {
-    return new Segment(run, stamps, ended, memoryBytes);
+  /** Of a segment with a locator, the rows that are current; else 0. */
+  long locatedRows() {
+    return locatedRows;
   }
 
-  private @Nullable ColumnChunk chunk(int index) {
-    if (index != lastIndex) {
-      if (lastIndex >= 0 && index - lastIndex <= NEAR_CHUNKS && index >= prefetchedTo) {
-        prefetchedTo = run.prefetchKeys(index);
-      }
-      lastIndex = index;
-      lastChunk = run.chunk(index, lastChunk);
+  /** Adds the stamps to the segment's. Only those who are given the result will heed them. */
+  Segment finish() {
+    if (sheet.isEmpty()) {
+      return original;
     }
-    return lastChunk;
+    Sheet added = sheet.onHeap();
+    original.stamps().add(added);
+    return original.with(added, ended);
   }
 }

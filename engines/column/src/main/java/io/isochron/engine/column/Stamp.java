@@ -5,28 +5,22 @@ import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.packed.PackedVector;
 import io.isochron.core.packed.Scratch;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Some rows of one chunk that one delta ended.
+ * Some rows of one chunk that one delta ended. A chunk's stamps lie end to end, in no order, in
+ * memory as in a file.
  *
- * @param gaps each row's distance from the one before, packed
- * @param older the chunk's stamps before this one, whose deltas are in no order
- * @param lastDelta the greatest delta of this stamp and the older ones
+ * @param from where in {@code bytes} each row's distance from the one before is packed
  */
-record Stamp(long delta, int count, byte[] gaps, @Nullable Stamp older, long lastDelta) {
-  Stamp(long delta, int count, byte[] gaps, @Nullable Stamp older) {
-    this(delta, count, gaps, older, older == null ? delta : Math.max(delta, older.lastDelta));
-  }
-
+record Stamp(long delta, int count, byte[] bytes, int from, int to) {
   /** Makes one stamp after another in the same working room. One thread. */
   static final class Packer {
     private final LongVector gaps = new LongVector(0);
     private final Scratch scratch = new Scratch();
     private final ByteSink packed = new ByteSink();
 
-    /** The first {@code count} of these rows, which ascend. */
-    Stamp pack(long delta, int[] rows, int count, @Nullable Stamp older) {
+    /** The first {@code count} of these rows, which ascend. It is valid until the next call. */
+    Stamp pack(long delta, int[] rows, int count) {
       gaps.truncate(0);
       gaps.extend(count);
       long[] values = gaps.values();
@@ -35,17 +29,32 @@ record Stamp(long delta, int count, byte[] gaps, @Nullable Stamp older, long las
       }
       packed.truncate(0);
       PackedVector.pack(gaps, scratch, packed);
-      return new Stamp(delta, count, packed.toArray(), older);
+      return new Stamp(delta, count, packed.array(), 0, packed.size());
     }
   }
 
-  int[] rows() {
-    LongVector steps = (LongVector) PackedVector.wrap(new ByteSource(gaps), count, false).unpack();
-    int[] rows = new int[count];
-    for (int i = 0, row = -1; i < count; i++) {
-      row += (int) steps.get(i);
-      rows[i] = row;
+  /** Keeps the source's array without copying it. */
+  static Stamp read(ByteSource in) {
+    long delta = in.readUnsigned();
+    int count = (int) in.readUnsigned();
+    int length = (int) in.readUnsigned();
+    int from = in.skip(length);
+    return new Stamp(delta, count, in.array(), from, from + length);
+  }
+
+  void write(ByteSink out) {
+    out.writeUnsigned(delta);
+    out.writeUnsigned(count);
+    out.writeUnsigned(to - from);
+    out.write(bytes, from, to - from);
+  }
+
+  /** Writes its {@link #count} rows to the start of an array. */
+  void rows(long[] rows) {
+    PackedVector.wrap(new ByteSource(bytes, from, to), count, false).longs(rows);
+    rows[0]--;
+    for (int i = 1; i < count; i++) {
+      rows[i] += rows[i - 1];
     }
-    return rows;
   }
 }

@@ -20,12 +20,16 @@ import io.isochron.engine.columns.SideFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** Segments in which each row knows its own life, so that each can be read without the others. */
 final class StampedLayout implements Layout<Segment> {
 
-  /** While memory is short, a segment is rewritten once its stamps take a byte for so many rows. */
+  /**
+   * While memory is short, a segment is rewritten once its unsaved stamps take a byte for so many
+   * rows.
+   */
   private static final int ROWS_A_STAMP_BYTE = 4;
 
   private final HeapAllowance budget;
@@ -40,7 +44,7 @@ final class StampedLayout implements Layout<Segment> {
 
   @Override
   public Segment piece(Run run) {
-    return Segment.of(run);
+    return Segment.of(run, budget);
   }
 
   @Override
@@ -81,7 +85,7 @@ final class StampedLayout implements Layout<Segment> {
 
       @Override
       public List<Segment> finish(List<Segment> now) {
-        return reconcile(stamper.segments(), now, first);
+        return reconcile(stamper.finish(), now, first);
       }
     };
   }
@@ -94,12 +98,20 @@ final class StampedLayout implements Layout<Segment> {
         .equals(now.stream().map(Segment::run).toList())) {
       return stamped;
     }
-    Stamper merged = new Stamper(now.stream().filter(it -> in(stamped, it).isEmpty()).toList());
-    stamped.stream()
-        .filter(segment -> in(now, segment).isEmpty())
-        .forEach(segment -> merged.carryOver(segment, delta - 1));
-    List<Segment> updated = merged.segments();
+    List<Segment> updated =
+        carryOver(
+            stamped.stream().filter(segment -> in(now, segment).isEmpty()).toList(),
+            delta - 1,
+            now.stream().filter(segment -> in(stamped, segment).isEmpty()).toList());
     return now.stream().map(it -> in(stamped, it).or(() -> in(updated, it)).orElseThrow()).toList();
+  }
+
+  private static List<Segment> carryOver(List<Segment> inputs, long delta, List<Segment> outputs) {
+    List<Segment> updated = outputs;
+    for (Segment input : inputs) {
+      updated = Stamper.carryOver(input, delta, updated);
+    }
+    return updated;
   }
 
   private static Optional<Segment> in(List<Segment> segments, Segment like) {
@@ -131,7 +143,8 @@ final class StampedLayout implements Layout<Segment> {
             segment ->
                 segment.ended() >= 2 * policy.patience() * segment.weight()
                     || memoryIsShort
-                        && segment.memoryBytes() > segment.run().rows() / ROWS_A_STAMP_BYTE)
+                        && segment.stamps().unsavedBytes()
+                            > segment.run().rows() / ROWS_A_STAMP_BYTE)
         .limit(1)
         .toList();
   }
@@ -143,18 +156,17 @@ final class StampedLayout implements Layout<Segment> {
 
   @Override
   public Segment catchUp(Segment merged, List<Segment> inputs, long delta) {
-    Stamper stamper = new Stamper(List.of(merged));
-    inputs.forEach(input -> stamper.carryOver(input, delta));
-    return stamper.segments().getFirst();
+    return carryOver(inputs, delta, List.of(merged)).getFirst();
   }
 
   @Override
-  public List<SideFile> save(List<Segment> segments, long applied, List<SideFile> saved) {
-    return stampFiles.save(segments, applied, saved);
+  public void save(
+      List<Segment> segments, long applied, List<SideFile> saved, Consumer<List<SideFile>> commit) {
+    stampFiles.save(segments, applied, saved, commit);
   }
 
   @Override
   public List<Segment> load(List<Run> runs, List<SideFile> saved) {
-    return stampFiles.load(runs, saved);
+    return stampFiles.load(runs.stream().map(this::piece).toList(), saved);
   }
 }

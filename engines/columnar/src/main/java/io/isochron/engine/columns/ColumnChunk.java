@@ -10,6 +10,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.disk.BlockRef;
+import io.isochron.core.packed.KeysInFile;
 import io.isochron.core.packed.PackedVector;
 import io.isochron.core.packed.RowSelection;
 import io.isochron.engine.Scan;
@@ -89,6 +90,21 @@ public final class ColumnChunk {
       packedKeys = open(entry);
     }
     return packedKeys;
+  }
+
+  /** What a read of its keys takes. */
+  int keyBytes() {
+    return requireNonNull(entry(ColumnIds.KEY)).block().length();
+  }
+
+  int unreadKeyBytes() {
+    return packedKeys == null ? keyBytes() : 0;
+  }
+
+  /** For a chunk in a file. Null if single keys cannot be read there. */
+  @Nullable KeysInFile keysInFile() {
+    ColumnEntry entry = requireNonNull(entry(ColumnIds.KEY));
+    return entry.expandedLength() > 0 ? null : packedKeys().inFile(entry.block().position());
   }
 
   /** Every row of a column of longs, with 0 for NULL. */

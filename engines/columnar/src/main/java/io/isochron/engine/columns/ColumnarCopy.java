@@ -61,7 +61,7 @@ final class ColumnarCopy<P extends Piece> implements Copy {
   /** Fills a copy that has no rows yet, and writes its first manifest. */
   void restore(BatchCursor versions) {
     upkeep.replace(List.of(), versions, shelf.peek());
-    shelf.keepingFiles(contents -> commit(describe(contents)));
+    shelf.keepingFiles(contents -> save(contents, true));
   }
 
   @Override
@@ -188,23 +188,25 @@ final class ColumnarCopy<P extends Piece> implements Copy {
   @Override
   public void checkpoint() {
     upkeep.gatherSmall();
-    shelf.keepingFiles(
-        contents -> {
-          Manifest next = describe(contents);
-          if (!next.equals(saved)) {
+    shelf.keepingFiles(contents -> save(contents, false));
+  }
+
+  /** Writes whatever is only in memory, and commits it all unless that would change nothing. */
+  private void save(Contents<P> contents, boolean evenIfSame) {
+    List<Long> current =
+        contents.current().stream().map(piece -> store.persist(piece.run())).toList();
+    List<Long> history = contents.history().stream().map(store::persist).toList();
+    layout.save(
+        contents.current(),
+        contents.applied(),
+        saved.sideFiles(),
+        sideFiles -> {
+          Manifest next =
+              new Manifest(contents.applied(), contents.floor(), current, history, sideFiles);
+          if (evenIfSame || !next.equals(saved)) {
             commit(next);
           }
         });
-  }
-
-  /** Writes whatever is only in memory, and returns the manifest for it all. */
-  private Manifest describe(Contents<P> contents) {
-    return new Manifest(
-        contents.applied(),
-        contents.floor(),
-        contents.current().stream().map(piece -> store.persist(piece.run())).toList(),
-        contents.history().stream().map(store::persist).toList(),
-        layout.save(contents.current(), contents.applied(), saved.sideFiles()));
   }
 
   private void commit(Manifest next) {

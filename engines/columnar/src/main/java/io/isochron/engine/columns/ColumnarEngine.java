@@ -18,6 +18,7 @@ public final class ColumnarEngine extends FolderEngine {
       FileKind manifestKind,
       FileKind dataKind,
       Compression compression,
+      LocatorPolicy locators,
       Function<RunStore, Layout<?>> layout) {}
 
   private final Design design;
@@ -60,7 +61,8 @@ public final class ColumnarEngine extends FolderEngine {
             design.compression(),
             budget,
             MergePolicy.inTurn(opened.getAndIncrement()),
-            mergeRoom);
+            mergeRoom,
+            design.locators());
     return new ColumnarCopy<>(
         files, store, design.layout().apply(store), files.found().orElse(ifNew));
   }

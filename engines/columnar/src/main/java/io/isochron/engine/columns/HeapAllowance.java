@@ -11,7 +11,7 @@ public final class HeapAllowance {
   }
 
   /** Counts memory that has been taken, or given back if negative. */
-  void charge(long bytes) {
+  public void charge(long bytes) {
     free.addAndGet(-bytes);
   }
 

@@ -20,6 +20,11 @@ public final class KeyProbe {
     void visit(int index, ColumnChunk chunk, int[] keys, int[] rows, int count);
   }
 
+  /** The same for one that needs nothing else of the chunk. */
+  public interface RowVisitor {
+    void visit(int index, int[] keys, int[] rows, int count);
+  }
+
   /** Searching a chunk for one key costs about as much as checking this many of its rows. */
   private static final int COST_OF_SEARCH = 12;
 
@@ -34,7 +39,11 @@ public final class KeyProbe {
   private int[] found = new int[0];
   private int[] foundKeys = new int[0];
   private int[] foundRows = new int[0];
+  private long[] hashes = new long[0];
+  private Locator.@Nullable Room room;
   private int size;
+  private boolean hasHashes;
+  private boolean anySettled;
   private boolean mayHash;
   private boolean isMapped;
   private boolean isHashed;
@@ -63,6 +72,7 @@ public final class KeyProbe {
       pending[i] = i;
     }
     mayHash = true;
+    hasHashes = false;
     isMapped = false;
     isHashed = false;
   }
@@ -70,6 +80,7 @@ public final class KeyProbe {
   /** No later run is asked for this key. */
   public void settle(int key) {
     settled[key] = true;
+    anySettled = true;
   }
 
   /**
@@ -77,27 +88,105 @@ public final class KeyProbe {
    *
    * @param chunks opens the run's chunk of an index, or gives null to pass over it
    */
-  public void seek(Run run, IntFunction<@Nullable ColumnChunk> chunks, Visitor visitor) {
+  void seek(Run run, IntFunction<@Nullable ColumnChunk> chunks, Visitor visitor) {
+    var _ = read(run, chunks, 0, size, visitor);
+    dropSettled();
+  }
+
+  /** Finds the unsettled, distinct keys that a run has, by its locator where that is quicker. */
+  public void locate(KeyChunks source, RowVisitor visitor) {
+    Run run = source.run;
+    IntFunction<@Nullable ColumnChunk> chunks = source::open;
+    Visitor reading =
+        (index, _, itsKeys, rows, count) -> visitor.visit(index, itsKeys, rows, count);
+    Locator locator = run.locator();
+    if (locator == null) {
+      run.waste(read(run, chunks, 0, size, reading));
+    }
     List<ChunkSummary> summaries = run.chunks();
-    boolean any = false;
-    int from = 0;
-    for (int index = 0; from < size; index++) {
+    for (int from = 0, to; locator != null && from < size; from = to) {
+      int index = run.firstChunkFrom(keys.get(pending[from]));
+      if (index == summaries.size()) {
+        break;
+      }
+      int group = index / Locator.GROUP_CHUNKS;
+      int last = Math.min(summaries.size(), (group + 1) * Locator.GROUP_CHUNKS) - 1;
+      from = firstBeyond(summaries.get(index).firstKey(), -1, from, size);
+      to = firstBeyond(summaries.get(last).lastKey(), 0, from, size);
+      int spanned = from == to ? 0 : run.firstChunkFrom(keys.get(pending[to - 1])) - index + 1;
+      if (locator.suits(group, spanned, to - from)) {
+        room = room != null ? room : new Locator.Room();
+        locator.find(group, keys, hashes(), pending, from, to, found, room);
+        visitPlaces(run, group * Locator.GROUP_CHUNKS, from, to, visitor);
+      } else {
+        var _ = read(run, chunks, from, to, reading);
+      }
+    }
+    dropSettled();
+  }
+
+  private long[] hashes() {
+    if (!hasHashes) {
+      hashes = hashes.length < keys.size() ? new long[pending.length] : hashes;
+      for (int i = 0; i < size; i++) {
+        hashes[pending[i]] = keys.hash(pending[i]);
+      }
+      hasHashes = true;
+    }
+    return hashes;
+  }
+
+  private void visitPlaces(Run run, int firstChunk, int from, int to, RowVisitor visitor) {
+    int count = 0;
+    int chunk = 0;
+    for (int i = from; i < to; i++) {
+      int place = found[i] == LocatorLines.UNKNOWN ? readPlace(run, firstChunk, i) : found[i];
+      if (place < 0) {
+        continue;
+      }
+      if (count > 0 && place >>> Locator.ROW_BITS != chunk) {
+        visitor.visit(firstChunk + chunk, foundKeys, foundRows, count);
+        count = 0;
+      }
+      chunk = place >>> Locator.ROW_BITS;
+      foundKeys[count] = pending[i];
+      foundRows[count++] = Locator.row(place);
+    }
+    if (count > 0) {
+      visitor.visit(firstChunk + chunk, foundKeys, foundRows, count);
+    }
+  }
+
+  /** Finds by a checked read a key about which the locator left doubt. Negative if it is absent. */
+  private int readPlace(Run run, int firstChunk, int at) {
+    byte[] key = keys.get(pending[at]);
+    int index = run.firstChunkFrom(key);
+    int row = run.chunk(index).packedKeys().find(key);
+    return row < 0 ? row : index - firstChunk << Locator.ROW_BITS | row;
+  }
+
+  /** Seeks some of the pending keys. Returns the bytes of keys that a locator would have spared. */
+  private long read(
+      Run run, IntFunction<@Nullable ColumnChunk> chunks, int from, int end, Visitor visitor) {
+    List<ChunkSummary> summaries = run.chunks();
+    long wasted = 0;
+    for (int index = 0; from < end; index++) {
       index = Math.max(index, run.firstChunkFrom(keys.get(pending[from])));
       if (index == summaries.size()) {
         break;
       }
-      from = firstBeyond(summaries.get(index).firstKey(), -1, from);
-      int to = firstBeyond(summaries.get(index).lastKey(), 0, from);
+      from = firstBeyond(summaries.get(index).firstKey(), -1, from, end);
+      int to = firstBeyond(summaries.get(index).lastKey(), 0, from, end);
       ColumnChunk chunk = from < to ? chunks.apply(index) : null;
-      int count = chunk == null ? 0 : match(chunk, from, to);
-      if (chunk != null && count > 0) {
-        visitor.visit(index, chunk, foundKeys, foundRows, count);
-        any = true;
+      if (chunk != null) {
+        wasted += Math.max(0, chunk.unreadKeyBytes() - (long) Locator.SEARCH_BYTES * (to - from));
+        int count = match(chunk, from, to);
+        if (count > 0) {
+          visitor.visit(index, chunk, foundKeys, foundRows, count);
+        }
       }
     }
-    if (any) {
-      dropSettled();
-    }
+    return wasted;
   }
 
   private int match(ColumnChunk chunk, int from, int to) {
@@ -134,8 +223,7 @@ public final class KeyProbe {
   }
 
   /** The first pending key from {@code low} on whose order against {@code key} exceeds a limit. */
-  private int firstBeyond(byte[] key, int limit, int low) {
-    int high = size;
+  private int firstBeyond(byte[] key, int limit, int low, int high) {
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (keys.compare(pending[middle], key) > limit) {
@@ -148,6 +236,10 @@ public final class KeyProbe {
   }
 
   private void dropSettled() {
+    if (!anySettled) {
+      return;
+    }
+    anySettled = false;
     int kept = 0;
     for (int i = 0; i < size; i++) {
       pending[kept] = pending[i];

@@ -6,6 +6,7 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.engine.DeltaGroup;
 import io.isochron.engine.Scan;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -61,9 +62,13 @@ public interface Layout<P extends Piece> {
     return merged;
   }
 
-  /** The side files that hold these pieces' state, new or kept from the last checkpoint. */
-  default List<SideFile> save(List<P> pieces, long applied, List<SideFile> saved) {
-    return saved;
+  /**
+   * Has a checkpoint commit the side files that hold these pieces' state, new or kept from the last
+   * one. If that throws, the last one's still count.
+   */
+  default void save(
+      List<P> pieces, long applied, List<SideFile> saved, Consumer<List<SideFile>> commit) {
+    commit.accept(saved);
   }
 
   /** The pieces as {@link #save} left them. */

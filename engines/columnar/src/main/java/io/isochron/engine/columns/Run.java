@@ -1,12 +1,17 @@
 package io.isochron.engine.columns;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.disk.BlockReader;
+import io.isochron.engine.files.FileSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +52,10 @@ public final class Run {
   private final MinMax sysFrom;
   private final MinMax sysTo;
   private final AtomicInteger users = new AtomicInteger(1);
+  private final List<Runnable> whenReleased = new CopyOnWriteArrayList<>();
+  private final AtomicLong wastedBytes = new AtomicLong();
   private volatile Place place;
+  private volatile @Nullable Locator locator;
 
   Run(Place place, Compression compression, HeapAllowance budget) {
     this.place = place;
@@ -187,6 +195,40 @@ public final class Run {
     return sysTo;
   }
 
+  public boolean hasLocator() {
+    return locator != null;
+  }
+
+  @Nullable Locator locator() {
+    return locator;
+  }
+
+  /** The bytes of keys that searches have read, beyond what they would cost with a locator. */
+  long wastedBytes() {
+    return wastedBytes.get();
+  }
+
+  void waste(long bytes) {
+    wastedBytes.addAndGet(bytes);
+  }
+
+  /** Gives a run in a file its locator. Only a user may, and while no merge can discard it. */
+  void locate(FileSet<?> files) {
+    Locator built = Locator.build(this, requireNonNull(place.file()), files);
+    budget.charge(built.memoryBytes());
+    onRelease(
+        () -> {
+          budget.charge(-built.memoryBytes());
+          built.close();
+        });
+    locator = built;
+  }
+
+  /** Runs an action once nobody can read the run. Only a user may add one. */
+  public void onRelease(Runnable action) {
+    whenReleased.add(action);
+  }
+
   void moveTo(Place file) {
     budget.charge(file.memoryBytes() - place.memoryBytes());
     place = file;
@@ -199,6 +241,7 @@ public final class Run {
 
   void release() {
     if (users.decrementAndGet() == 0) {
+      whenReleased.forEach(Runnable::run);
       budget.charge(-place.memoryBytes());
       BlockReader file = place.file();
       if (file != null) {

@@ -23,13 +23,16 @@ public final class RunStore {
   private final HeapAllowance budget;
   private final MergePolicy policy;
   private final MergeRoom mergeRoom;
+  private final LocatorPolicy locators;
 
   RunStore(
       FileSet<Manifest> files,
       Compression compression,
       HeapAllowance budget,
       MergePolicy policy,
-      MergeRoom mergeRoom) {
+      MergeRoom mergeRoom,
+      LocatorPolicy locators) {
+    this.locators = locators;
     this.mergeRoom = mergeRoom;
     this.policy = policy;
     this.files = files;
@@ -149,6 +152,16 @@ public final class RunStore {
     return run.number();
   }
 
+  boolean wantsLocator(Run run) {
+    return locators.wants(run);
+  }
+
+  void locate(Run run) {
+    run.locate(files);
+    locators.count(1);
+    run.onRelease(() -> locators.count(-1));
+  }
+
   Run open(long number) {
     return new Run(openFile(number), compression, budget);
   }
@@ -168,6 +181,10 @@ public final class RunStore {
     run.release();
     if (run.number() != 0) {
       files.retire(run.number());
+    }
+    Locator locator = run.locator();
+    if (locator != null) {
+      files.retire(locator.number);
     }
   }
 }

@@ -33,12 +33,24 @@ final class Upkeep<P extends Piece> {
     this.shelf = shelf;
   }
 
-  /** Does one merge, if any is due. */
+  /** Does one merge, or else builds one locator, if any is due. */
   boolean step() {
     return mergeCurrent(layout::overdue)
         || mergeHistory(Upkeep::expired)
         || mergeCurrent(this::alikeCurrent)
-        || mergeHistory(this::alikeHistory);
+        || mergeHistory(this::alikeHistory)
+        || locate();
+  }
+
+  private boolean locate() {
+    return merge(
+        contents ->
+            runs(contents.current()).stream()
+                .filter(run -> isFree(run) && store.wantsLocator(run))
+                .limit(1)
+                .toList(),
+        run -> run,
+        (_, chosen) -> store.locate(chosen.getFirst()));
   }
 
   /** Bounds the open files and the cost of reads when the background does not keep up. */

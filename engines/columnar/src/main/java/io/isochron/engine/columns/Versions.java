@@ -41,7 +41,13 @@ public final class Versions {
    * other row has ended.
    */
   public static Batch readExcept(ColumnChunk chunk, Scan scan, long[] gone) {
-    return read(chunk, scan, gone, null, Math.max(1, chunk.summary().sysFrom().min()));
+    return readExcept(chunk, scan, gone, null);
+  }
+
+  /** The same, where other rows may have ended as {@code sysTo} says. */
+  public static Batch readExcept(
+      ColumnChunk chunk, Scan scan, long[] gone, long @Nullable [] sysTo) {
+    return read(chunk, scan, gone, sysTo, Math.max(1, chunk.summary().sysFrom().min()));
   }
 
   private static Batch read(
