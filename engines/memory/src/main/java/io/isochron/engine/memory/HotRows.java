@@ -28,6 +28,9 @@ final class HotRows {
   /** They take at most one part in so many of what the whole copy would. */
   private static final int COPY_SHARE = 4;
 
+  /** The size of a copy is known only from its longer runs. */
+  private static final long LEAST_BYTES = 64 << 10;
+
   private final Residents residents;
   private final LongSupplier copyBytes;
 
@@ -80,7 +83,7 @@ final class HotRows {
 
   /** Follows the copy's size. */
   void resize() {
-    mostBytes = copyBytes.getAsLong() / COPY_SHARE;
+    mostBytes = Math.max(LEAST_BYTES, copyBytes.getAsLong() / COPY_SHARE);
   }
 
   private static Stripe stripeOf(long hash, List<Stripe> all) {
