@@ -29,6 +29,16 @@ public interface Client {
     return false;
   }
 
+  /** How many messages have arrived. Any thread may ask. */
+  default long arrived() {
+    return 0;
+  }
+
+  /** How many had, once the running statement was whole. Any thread may ask. */
+  default long reached() {
+    return Long.MAX_VALUE;
+  }
+
   /** Whether it asks for only some rows of the statement that is starting. */
   default boolean limitsRows() {
     return false;

@@ -18,8 +18,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,7 +51,11 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   private final CommitDoubt doubt = new CommitDoubt();
   private final ArrayDeque<Object> inbox = new ArrayDeque<>();
   private long inboxBytes;
+  private volatile long arrived;
+  private long taken;
+  private volatile long reached;
   private boolean lookedForSync;
+  private @Nullable CompletableFuture<Done> awaitedRequest;
   private @Nullable CopyInput copy;
   private boolean waiting;
   private boolean advancing;
@@ -107,7 +114,11 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
       ReferenceCountUtil.release(message);
     } else {
       inbox.add(message);
+      arrived = taken + inbox.size();
       inboxBytes += weight(message);
+      if (awaitedRequest != null && (inboxBytes >= INBOX_BYTES || isRequest(message))) {
+        awaitedRequest.complete(Done.DONE);
+      }
     }
   }
 
@@ -176,6 +187,52 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
                 .dropWhile(next -> isOfType(next, 'H'))
                 .limit(1)
                 .anyMatch(next -> isOfType(next, 'S'));
+  }
+
+  @Override
+  public long arrived() {
+    return arrived;
+  }
+
+  @Override
+  public long reached() {
+    return reached;
+  }
+
+  /** The messages that wait, in their order. */
+  Iterator<Object> queued() {
+    return inbox.iterator();
+  }
+
+  /** So many of those belong to the statement that is starting. */
+  void reach(int messages) {
+    reached = taken + messages;
+  }
+
+  /** Goes on once the client asks for an answer or fills the queue, or else after a span. */
+  void awaitRequest(Duration span, Runnable next) {
+    CompletableFuture<Done> asked = new CompletableFuture<>();
+    awaitedRequest = asked;
+    Future<?> timer =
+        channel
+            .eventLoop()
+            .schedule(() -> asked.complete(Done.DONE), span.toNanos(), TimeUnit.NANOSECONDS);
+    await(
+        asked,
+        _ -> {
+          awaitedRequest = null;
+          timer.cancel(false);
+          next.run();
+        });
+  }
+
+  /** Whether the client may be waiting, or can send no more, with what is in the queue. */
+  boolean hasRequest() {
+    return inboxBytes >= INBOX_BYTES || inbox.stream().anyMatch(Conversation::isRequest);
+  }
+
+  private static boolean isRequest(Object received) {
+    return !(received instanceof Message message) || "PBDE".indexOf(message.type()) < 0;
   }
 
   private boolean endsWithExecute() {
@@ -451,6 +508,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
     }
     lookedForSync = false;
     Object next = inbox.removeFirst();
+    reached = ++taken;
     metBug = false;
     inboxBytes -= weight(next);
     if (next instanceof Message message) {

@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  * @param told the columns that the client last had described, for it or for a portal of it
  * @param unseen whether it is the unnamed statement, and has been neither described nor run. Its
  *     columns are then those that it has when it runs.
+ * @param parse the body of that message, if it is the unnamed statement
  */
 record ParsedStatement(
     Prepared prepared,
     int[] oids,
     AtomicReference<@Nullable List<ResultColumn>> told,
     AtomicBoolean unseen,
+    byte @Nullable [] parse,
     Hold memory) {
   private static final int UNSPECIFIED = 0;
   private static final int UNKNOWN = 705;
@@ -38,7 +40,8 @@ record ParsedStatement(
   /** Where a parameter lies in its message. The length of NULL is -1. */
   private record Sent(byte[] body, int from, int length, boolean binary) {}
 
-  static ParsedStatement of(Prepared prepared, boolean unnamed, int[] declared, Hold memory) {
+  static ParsedStatement of(
+      Prepared prepared, byte @Nullable [] parse, int[] declared, Hold memory) {
     int[] oids = prepared.parameterTypes().stream().mapToInt(PgTypes::oid).toArray();
     for (int i = 0; i < Math.min(oids.length, declared.length); i++) {
       oids[i] = declaredType(declared[i]) == null ? oids[i] : declared[i];
@@ -47,7 +50,8 @@ record ParsedStatement(
         prepared,
         oids,
         new AtomicReference<>(prepared.columns()),
-        new AtomicBoolean(unnamed),
+        new AtomicBoolean(parse != null),
+        parse,
         memory);
   }
 
@@ -66,8 +70,11 @@ record ParsedStatement(
     return type;
   }
 
-  /** Reads the rest of a Bind message, after the two names. */
-  CompletableFuture<Portal> bind(Message message, Session session, Hold held) {
+  boolean isMadeAgainBy(Message message) {
+    return Arrays.equals(parse, message.body());
+  }
+
+  private Sent[] readParameters(Message message) {
     FormatCodes formats = FormatCodes.read(message);
     int count = message.readShort();
     formats.requireFit(count, "parameters");
@@ -82,13 +89,55 @@ record ParsedStatement(
       int from = length == -1 ? -1 : message.skip(length);
       sent[i] = new Sent(message.body(), from, length, formats.isBinary(i));
     }
+    return sent;
+  }
+
+  boolean mayRunTogether() {
+    return prepared.mayRunTogether() && ResultColumn.describeAlike(prepared.columns(), told.get());
+  }
+
+  /**
+   * Adds the parameters of a Bind to some vectors, and returns the formats of its result. Returns
+   * null unless it binds this statement to the unnamed portal without an error.
+   */
+  @Nullable FormatCodes append(Message bind, String name, Session session, Vector[] values) {
+    Message message = new Message(bind.type(), bind.body());
+    try {
+      if (!message.readString().isEmpty() || !message.readString().equals(name)) {
+        return null;
+      }
+      Sent[] sent = readParameters(message);
+      FormatCodes formats = FormatCodes.read(message);
+      message.end();
+      for (int i = 0; i < sent.length; i++) {
+        var _ = read(sent[i], i, prepared, session, values[i]);
+      }
+      List<ResultColumn> columns = prepared.columns();
+      return columns == null || formats.fit(columns.size()) ? formats : null;
+    } catch (IsochronException _) {
+      return null; // The message is read again in its turn, and refused then.
+    }
+  }
+
+  /** A portal for a run that has been done with others. */
+  Portal answered(Session.Step answer, FormatCodes formats, Hold held) {
+    unseen.set(false);
+    Portal portal =
+        new Portal(answer, prepared.columns(), formats, this::noteTold, () -> false, held);
+    portal.ranAhead = true;
+    return portal;
+  }
+
+  /** Reads the rest of a Bind message, after the two names. */
+  CompletableFuture<Portal> bind(Message message, Session session, Hold held) {
+    Sent[] sent = readParameters(message);
     FormatCodes resultFormats = FormatCodes.read(message);
     message.end();
     return prepared
         .boundTo(i -> read(sent[i], i, prepared, session))
         .thenApply(
             bound -> {
-              Vector[] values = new Vector[count];
+              Vector[] values = new Vector[sent.length];
               Arrays.setAll(values, i -> read(sent[i], i, bound, session));
               return portal(bound, values, resultFormats, held);
             });
@@ -133,8 +182,11 @@ record ParsedStatement(
 
   /** A parameter in the type that {@code bound} has for it. */
   private Vector read(Sent sent, int index, Prepared bound, Session session) {
+    return read(sent, index, bound, session, bound.parameterTypes().get(index).newVector(1));
+  }
+
+  private Vector read(Sent sent, int index, Prepared bound, Session session, Vector value) {
     DataType type = bound.parameterTypes().get(index);
-    Vector value = type.newVector(1);
     if (sent.length == -1) {
       value.appendNull();
       return value;

@@ -24,6 +24,9 @@ final class Portal {
   /** The latest when it was made, or once it has started, when it did. */
   long savepoint;
 
+  /** Whether it has been run, with others, before its Execute was taken. */
+  boolean ranAhead;
+
   /** As {@link Prepared#needsSync}. */
   BooleanSupplier needsSync = () -> false;
 

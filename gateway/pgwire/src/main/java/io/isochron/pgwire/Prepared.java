@@ -52,7 +52,25 @@ public interface Prepared {
   /** Runs the statement with one vector of one row for each parameter. */
   CompletableFuture<Result> execute(Vector[] parameters);
 
-  /** The same for a client that has heard of no columns, so that the result may have others. */
+  /** Whether {@link #executeTogether} is worth calling now. */
+  default boolean mayRunTogether() {
+    return false;
+  }
+
+  /**
+   * Does the first few of several runs, with the outcome that they would have had one by one, and
+   * gives their results. It may do none. An error is the first run's.
+   *
+   * @param parameters a vector for each, with a row for each run
+   */
+  default CompletableFuture<List<Result>> executeTogether(int runs, Vector[] parameters) {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  /**
+   * As {@link #execute}, for a client that has heard of no columns, so that the result may have
+   * others.
+   */
   default CompletableFuture<Result> executeUndescribed(Vector[] parameters) {
     return execute(parameters);
   }

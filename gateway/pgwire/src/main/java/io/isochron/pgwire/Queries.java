@@ -1,7 +1,10 @@
 package io.isochron.pgwire;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.schema.DataType;
@@ -10,6 +13,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The simple and the extended query protocol. Runs on the connection's event loop. */
@@ -22,6 +26,8 @@ final class Queries {
   private static final int SHORT_CHARACTER_BYTES = 32;
   private static final int PARAMETER_BYTES = 160;
   private static final int OBJECT_BYTES = 1024;
+
+  private static final CompletableFuture<Done> ADMITTED = completedFuture(Done.DONE);
 
   /** What is under way, which decides what follows a statement or an error. */
   private enum Mode {
@@ -41,6 +47,7 @@ final class Queries {
   private final Namespace names;
   private final ResultFormats formats;
   private final Scheduler scheduler;
+  private final Batches batches;
 
   /** For the simple query that is running, or the statement or portal that has no name yet. */
   private @Nullable Hold pending;
@@ -79,6 +86,7 @@ final class Queries {
     this.replies = replies;
     this.scheduler = scheduler;
     formats = new ResultFormats(session);
+    batches = new Batches(conversation, session);
     this.names = new Namespace(scheduler);
   }
 
@@ -164,6 +172,7 @@ final class Queries {
     }
     describeNow();
     dropPending();
+    batches.drop();
     if (executing != null) {
       names.closePortal(executing);
     }
@@ -270,6 +279,10 @@ final class Queries {
   }
 
   private void parse(Message message) {
+    if (batches.isAhead()) {
+      replies.parseComplete(); // It repeats the one whose statement has run.
+      return;
+    }
     Hold held = reserve("a prepared statement", message);
     String name = message.readString();
     String sql = message.readString();
@@ -296,7 +309,9 @@ final class Queries {
                     prepared.countIn(held);
                   }
                   names.addStatement(
-                      name, ParsedStatement.of(prepared, name.isEmpty(), declared, held));
+                      name,
+                      ParsedStatement.of(
+                          prepared, name.isEmpty() ? message.body() : null, declared, held));
                   pending = null;
                   replies.parseComplete();
                 }));
@@ -309,14 +324,31 @@ final class Queries {
   private void bind(Message message) {
     Hold held = reserve("a portal", message);
     String portal = message.readString();
-    ParsedStatement statement = names.statement(message.readString());
+    String name = message.readString();
+    ParsedStatement statement = names.statement(name);
+    if (portal.isEmpty()) {
+      batches.runAhead(
+          statement,
+          name,
+          message,
+          () -> turnTo(null),
+          () -> bind(message, portal, statement, held));
+    } else {
+      bind(message, portal, statement, held);
+    }
+  }
+
+  private void bind(Message message, String portal, ParsedStatement statement, Hold held) {
     held.add(PARAMETER_BYTES * beyondFew(statement.oids().length));
     if (!portal.isEmpty()) {
       // It keeps its statement's plan alive, even once that is closed.
       held.add(OBJECT_BYTES + message.body().length + statement.memory().bytes());
     }
+    Batches.Answer answer = batches.take();
     conversation.await(
-        statement.bind(message, session, held),
+        answer == null
+            ? statement.bind(message, session, held)
+            : completedFuture(statement.answered(answer::result, answer.formats(), held)),
         bound -> {
           bound.savepoint = session.latestSavepoint();
           names.addPortal(portal, bound);
@@ -391,7 +423,7 @@ final class Queries {
   /** Every request of either protocol that runs or reads anything comes through here. */
   private void advance(Portal portal, long limit) {
     conversation.await(
-        session.admit(),
+        portal.ranAhead ? ADMITTED : session.admit(),
         _ -> {
           if (portal.isStarted()) {
             fetch(portal, limit);
@@ -410,7 +442,7 @@ final class Queries {
   }
 
   /** Other statements may now run before a portal that has been bound. */
-  private void turnTo(Portal next) {
+  private void turnTo(@Nullable Portal next) {
     if (unovertaken != null && !unovertaken.equals(next)) {
       unovertaken.noteNames();
     }
@@ -482,7 +514,9 @@ final class Queries {
           outflow -> portal.fetch(limit, outflow.replies(), outflow::sendIfFull),
           rows -> fetched(portal, rows, limit));
     } else {
-      conversation.answeredOnLoop();
+      if (!portal.ranAhead) {
+        conversation.answeredOnLoop();
+      }
       fetched(portal, portal.fetch(limit, replies, () -> {}), limit);
     }
   }

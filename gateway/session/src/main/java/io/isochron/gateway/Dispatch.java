@@ -12,6 +12,7 @@ import io.isochron.gateway.change.IndexDefinitions;
 import io.isochron.gateway.change.LoneChange;
 import io.isochron.gateway.change.MaterializedViewDefinitions;
 import io.isochron.gateway.change.NamingStrings;
+import io.isochron.gateway.change.RunsTogether;
 import io.isochron.gateway.change.SchemaDefinitions;
 import io.isochron.gateway.change.SequenceDefinitions;
 import io.isochron.gateway.change.TablesFromQueries;
@@ -94,6 +95,9 @@ final class Dispatch {
       Planning planning) {
     requireUsable(statement);
     session.startStatement();
+    if (!(statement instanceof Statement.Change)) {
+      session.forgetProof();
+    }
     boolean inBlock = amongOthers || session.transaction().isExplicit();
     return run(
         statement, inBlock, !inBlock && session.syncsNext(), endsQuery, parameters, planning);
@@ -275,6 +279,14 @@ final class Dispatch {
       case Statement.Grant grant -> define(last, () -> Granting.grant(session, grant));
       case Statement.SetOwner set -> define(last, () -> Granting.setOwner(session, set));
     };
+  }
+
+  /** As {@link RunsTogether#run}. */
+  CompletableFuture<List<Result>> runTogether(
+      Statement.Change change, String text, RunsTogether.Planning planner) {
+    session.countStep();
+    session.startStatement();
+    return writing(() -> new RunsTogether(session, change, text).run(planner));
   }
 
   private CompletableFuture<Result> define(boolean last, Supplier<Result> statement) {

@@ -9,6 +9,9 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.change.RunsPlan;
+import io.isochron.gateway.change.RunsTogether;
 import io.isochron.gateway.change.Undo;
 import io.isochron.gateway.consumer.Peek;
 import io.isochron.gateway.read.CompiledPlan;
@@ -60,6 +63,11 @@ final class PreparedSql implements Prepared {
 
   private @Nullable CompiledPlan plan;
   private @Nullable Hold memory;
+
+  /** The plan that {@link #ofRuns} was last made of. */
+  private @Nullable CompiledPlan lifted;
+
+  private @Nullable RunsPlan ofRuns;
 
   /** The latest delta as it was prepared, if known, and the session's steps until then. */
   private @Nullable Long describedAt;
@@ -299,6 +307,39 @@ final class PreparedSql implements Prepared {
     return execute(values, true);
   }
 
+  @Override
+  public boolean mayRunTogether() {
+    return statement instanceof Statement.Change
+        && deciding.isEmpty()
+        && (lifted == null || ofRuns != null)
+        && session.transaction().mayRunTogether(text, session.settings());
+  }
+
+  @Override
+  public CompletableFuture<List<Result>> executeTogether(int runs, Vector[] values) {
+    session.activity().begins(text);
+    return dispatch.runTogether(
+        (Statement.Change) requireNonNull(statement),
+        text,
+        tables -> {
+          RunsPlan many = runsPlan(tables);
+          return many == null ? null : new RunsTogether.Runs(many, _ -> new Rows(runs, values));
+        });
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing plans takes longer than making one.
+  private @Nullable RunsPlan runsPlan(Tables tables) {
+    CompiledPlan current = currentPlan((Statement.Change) requireNonNull(statement), tables, true);
+    if (current != plan) {
+      return null; // It has other columns now, which only a single run knows what to do about.
+    }
+    if (current != lifted) {
+      ofRuns = RunsPlan.of(current);
+      lifted = current;
+    }
+    return ofRuns;
+  }
+
   private CompletableFuture<Result> execute(Vector[] values, boolean undescribed) {
     if (statement == null) {
       return completedFuture(new Result.Empty());
@@ -384,6 +425,7 @@ final class PreparedSql implements Prepared {
       memory.add(next.viewBytes() - last.viewBytes());
     }
     plan = next;
+    lifted = null;
     return next;
   }
 }

@@ -68,9 +68,10 @@ public final class SqlSession implements Session {
     IsochronException refusal = script.refusal();
     int count = script.statements().size() + (refusal == null ? 0 : 1);
     List<Step> steps = new ArrayList<>();
+    ScriptRuns runs = new ScriptRuns(session, dispatch, script.statements());
     for (Statement statement : script.statements()) {
-      boolean endsQuery = steps.size() == count - 1;
-      steps.add(() -> run(statement, count > 1, endsQuery));
+      int place = steps.size();
+      steps.add(() -> runs.run(place, () -> run(statement, count > 1, place == count - 1)));
     }
     if (refusal != null) {
       steps.add(() -> CompletableFuture.failedFuture(refusal));

@@ -57,7 +57,8 @@ record CountingNetwork(String node, Network real) implements Network {
           if (resumed != null && !resumed.isDone()) {
             return resumed.thenCompose(_ -> handler.apply(request));
           }
-          return node.matches(refusing) && method.equals(ReadCalls.LOOKUP)
+          return node.matches(refusing)
+                  && (method.equals(ReadCalls.LOOKUP) || method.equals(ReadCalls.LOOKUPS))
               ? CompletableFuture.failedFuture(refusal.error("it is told to refuse"))
               : handler.apply(request);
         });

@@ -20,13 +20,15 @@ class FastPathsTest extends GatewayTest {
     void run() throws SQLException;
   }
 
+  private static long lookups() {
+    return CountingNetwork.calls(ReadCalls.LOOKUP) + CountingNetwork.calls(ReadCalls.LOOKUPS);
+  }
+
   private static Reads readsOf(Work work) throws SQLException {
-    long lookups = CountingNetwork.calls(ReadCalls.LOOKUP);
+    long lookups = lookups();
     long scans = CountingNetwork.calls(ReadCalls.OPEN_SCAN);
     work.run();
-    return new Reads(
-        CountingNetwork.calls(ReadCalls.LOOKUP) - lookups,
-        CountingNetwork.calls(ReadCalls.OPEN_SCAN) - scans);
+    return new Reads(lookups() - lookups, CountingNetwork.calls(ReadCalls.OPEN_SCAN) - scans);
   }
 
   /** Runs a statement for each of some keys, as one batch that must make one delta. */

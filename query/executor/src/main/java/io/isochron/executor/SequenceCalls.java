@@ -20,7 +20,7 @@ public final class SequenceCalls {
 
   private SequenceCalls() {}
 
-  static List<SequenceCall> in(Plan plan) {
+  public static List<SequenceCall> in(Plan plan) {
     SequenceCalls calls = new SequenceCalls();
     calls.visit(plan, 0, 0);
     return List.copyOf(calls.found);

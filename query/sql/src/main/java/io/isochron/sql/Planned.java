@@ -111,5 +111,30 @@ public sealed interface Planned {
       Map<Tables.Reference, Tables.Relation> resolved)
       implements Planned {
     public static final String WRITTEN = "written rows";
+
+    /** The same change, by other plans. */
+    public Change withPlans(
+        Plan rows,
+        @Nullable Plan merge,
+        @Nullable Plan ofWritten,
+        @Nullable Plan keys,
+        List<DataType> parameters) {
+      return new Change(
+          verb,
+          table,
+          columns,
+          rows,
+          conflict,
+          new Arbiters(arbiters.key, arbiters.uniques, merge),
+          assigned,
+          actions,
+          drawnRows,
+          returning,
+          ofWritten,
+          keys,
+          currentReads,
+          parameters,
+          resolved);
+    }
   }
 }

@@ -1,12 +1,15 @@
 package io.isochron.nodeapi;
 
 import io.isochron.core.batch.KeyedRow;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.IndexKey;
 import io.isochron.engine.Scan;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +35,20 @@ public final class RangeCalls {
 
   public static final int MOST_BYTES = 256 << 10;
 
-  /** The rows to which an index gives a hash. Others may come with them. */
-  public record ByIndex(IndexKey key, int hash) {}
+  /** The rows to which an index gives a hash, or any of some more. Others may come with them. */
+  public record ByIndex(IndexKey key, int hash, @Since(5) int @Nullable [] more) {
+    public static ByIndex of(IndexKey key, int[] hashes) {
+      return new ByIndex(
+          key, hashes[0], hashes.length == 1 ? null : Arrays.copyOfRange(hashes, 1, hashes.length));
+    }
+
+    /** Distinct and ascending. */
+    public int[] hashes() {
+      return more == null
+          ? new int[] {hash}
+          : IntStream.concat(IntStream.of(hash), IntStream.of(more)).sorted().distinct().toArray();
+    }
+  }
 
   /**
    * The scan is of one delta, and ordered.

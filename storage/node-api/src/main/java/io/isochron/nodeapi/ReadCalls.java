@@ -1,6 +1,7 @@
 package io.isochron.nodeapi;
 
 import io.isochron.core.batch.StoredRow;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.MemoryFile;
 import io.isochron.core.schema.Schema;
@@ -20,6 +21,10 @@ import java.util.List;
 public final class ReadCalls {
   public static final Method<Lookup, Rows> LOOKUP =
       Method.of("lookup", Lane.LOOKUP, Lookup.class, Rows.class);
+
+  /** From version 5 on. It answers those that it can at once, and gives no rows for the others. */
+  public static final Method<Lookups, Answers> LOOKUPS =
+      Method.of("lookups", Lane.LOOKUP, Lookups.class, Answers.class);
 
   /** Where a copy's rows lie in its node's memory. Waits {@link #LAYOUT_PATIENCE} for an apply. */
   public static final Method<LayoutOf, Shared> LAYOUT =
@@ -71,6 +76,16 @@ public final class ReadCalls {
    * @param nextBytes the size of the first row that did not fit, or 0
    */
   public record Rows(List<StoredRow> rows, int nextBytes) {}
+
+  /** Lookups of one table at one delta, in several of a node's copies. */
+  @Since(5)
+  public record Lookups(List<Lookup> each) {
+    /** No further one is answered once the reply has so many. */
+    public static final int MOST_BYTES = 1 << 20;
+  }
+
+  @Since(5)
+  public record Answers(List<Rows> each) {}
 
   public record LayoutOf(CopyId copy, long needed, long[] knownParts) {}
 

@@ -68,7 +68,7 @@ class ReshapingTest {
     eventually(sessions, clock, book::audit);
   }
 
-  private static void eventually(Sessions sessions, Scheduler clock, Consumer<Link> work) {
+  static void eventually(Sessions sessions, Scheduler clock, Consumer<Link> work) {
     Simulation.eventually(
         "the cluster answers",
         clock.deadline(HEALING),

@@ -8,6 +8,7 @@ import io.isochron.pgwire.Session;
 import io.isochron.testkit.reshaping.Link;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A session that lasts until it is closed, or its gateway dies. */
 final class SimLink implements Link {
@@ -25,21 +26,30 @@ final class SimLink implements Link {
 
   @Override
   public List<String> run(String sql) {
+    return call(sql, () -> SqlClient.send(session, sql, () -> {}));
+  }
+
+  @Override
+  public List<Integer> batch(String sql, List<List<Long>> runs) {
+    return call(sql, () -> SqlClient.batch(session, sql, runs));
+  }
+
+  private <T> T call(String sql, Supplier<T> request) {
     try {
       if (session == null) {
         gateway = sessions.on(it -> it);
         session = sessions.on(gateway, clock, client::open);
       }
-      return sessions.on(gateway, clock, _ -> send(sql));
+      return sessions.on(gateway, clock, _ -> send(request));
     } catch (IsochronException e) {
       throw new Refused(
           e.state() == SqlState.NODE_UNREACHABLE ? Refused.LOST : e.state().code(), sql, e);
     }
   }
 
-  private List<String> send(String sql) {
+  private <T> T send(Supplier<T> request) {
     try {
-      return SqlClient.send(session, sql, () -> {});
+      return request.get();
     } catch (IsochronException e) {
       IsochronException told = Futures.join(session.fail(e));
       Futures.join(session.sync());

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.catalog.state.User;
 import io.isochron.coordinator.read.ScanTurns;
+import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Futures;
+import io.isochron.core.schema.DataType;
 import io.isochron.executor.exchange.ReportPool;
 import io.isochron.gateway.SqlSession;
 import io.isochron.gateway.change.ChangeLayout;
@@ -18,6 +20,8 @@ import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.slice.OtherGateways;
 import io.isochron.pgvalues.ValueFormat;
 import io.isochron.pgwire.Client;
+import io.isochron.pgwire.GroupSize;
+import io.isochron.pgwire.Prepared;
 import io.isochron.pgwire.Result;
 import io.isochron.pgwire.RowSource;
 import io.isochron.pgwire.Session;
@@ -25,6 +29,8 @@ import io.isochron.pgwire.Startup;
 import io.isochron.testkit.sim.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -100,6 +106,38 @@ final class SqlClient implements Client {
     }
     Futures.join(session.sync());
     return last;
+  }
+
+  /** Offers the runs of a change as the protocol does, and gives their counts. */
+  static List<Integer> batch(Session session, String sql, List<List<Long>> runs) {
+    int width = runs.getFirst().size();
+    String text = sql;
+    for (int i = 1; i <= width; i++) {
+      text = text.replaceFirst("\\?", "\\$" + i);
+    }
+    Prepared statement =
+        Futures.join(session.prepare(text, Collections.nCopies(width, DataType.BIGINT)));
+    GroupSize size = new GroupSize();
+    List<Result> results = new ArrayList<>();
+    while (results.size() < runs.size()) {
+      int most = statement.mayRunTogether() ? size.next() : 1;
+      List<List<Long>> next = runs.stream().skip(results.size()).limit(most).toList();
+      Vector[] values = new Vector[width];
+      Arrays.setAll(
+          values,
+          i -> new LongVector(next.stream().mapToLong(it -> it.get(i)).toArray(), next.size()));
+      if (next.size() == 1) {
+        results.add(Futures.join(statement.execute(values)));
+      } else {
+        List<Result> done = Futures.join(statement.executeTogether(next.size(), values));
+        size.note(next.size(), done.size());
+        results.addAll(done);
+      }
+    }
+    Futures.join(session.sync());
+    return results.stream()
+        .map(it -> Integer.valueOf(((Result.Completed) it).tag().replaceAll(".* ", "")))
+        .toList();
   }
 
   private static List<String> lines(Result.Rows rows, Session session) {

@@ -24,6 +24,7 @@ enum Case {
   ZONE_LOST(0, ZoneLoss::play),
   MIGRATIONS(0, RandomFaults::migrations),
   RESHAPING(0, RandomFaults::reshaping),
+  BATCHES(0, RandomFaults::batches),
   CATALOG_LOST(0, CatalogLoss::play),
   DEATH_AND_RESTART(0, run -> MemberFaults.play(run, MemberFaults::deathAndRestart)),
   LONG_ABSENCE(0, run -> MemberFaults.play(run, MemberFaults::longAbsence)),

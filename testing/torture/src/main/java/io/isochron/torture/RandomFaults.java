@@ -1,6 +1,7 @@
 package io.isochron.torture;
 
 import io.isochron.client.ConnectionSettings;
+import io.isochron.testkit.batching.Batcher;
 import io.isochron.testkit.reshaping.Link;
 import io.isochron.testkit.reshaping.Logbook;
 import io.isochron.torture.clients.Broken;
@@ -15,6 +16,7 @@ import io.isochron.torture.faults.Rig;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,28 @@ final class RandomFaults {
         Map.of());
     insist(run, rig, book::audit);
     run.note(book.commits() + " transactions gave the model's tables");
+  }
+
+  static void batches(Run run) throws IOException, SQLException {
+    Rig rig = run.start(run.options.nodes, true);
+    List<Batcher> clients = new ArrayList<>();
+    insist(run, rig, Batcher::prepare);
+    strike(
+        run,
+        rig,
+        (trial, random) -> {
+          Traffic traffic = Traffic.batches(trial, random, clients);
+          rig.patience()
+              .until(
+                  "batches have been saved",
+                  () -> clients.stream().allMatch(it -> it.commits() >= 3));
+          return traffic;
+        },
+        Map.of());
+    clients.forEach(client -> insist(run, rig, client::audit));
+    run.note(
+        clients.stream().mapToInt(Batcher::commits).sum()
+            + " transactions of batches gave the model's rows");
   }
 
   private static void insist(Run run, Rig rig, Consumer<Link> work) {

@@ -11,6 +11,7 @@ import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.KeyedRow;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
@@ -41,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +123,35 @@ public final class Reads {
   }
 
   /**
+   * The same with one message to each node. That takes far less work, but a slow node is noticed
+   * later. It may throw.
+   */
+  public CompletableFuture<List<StoredRow>> lookupBundled(
+      Table table,
+      long delta,
+      BytesVector keys,
+      ReadOptions options,
+      Hold memory,
+      Consumer<Node> served) {
+    if (keys.size() < 2 || delta < table.horizon() || Format.written() < 5) {
+      return lookup(table, delta, keys, options, memory, served);
+    }
+    Route anyShard = route(table, 0, delta, Route.FOR_KEYS, options);
+    BundledLookups bundles =
+        new BundledLookups(
+            peers,
+            hedges.get(),
+            table,
+            delta,
+            (shard, wanted, room) -> lookup(table, shard, delta, wanted, room, options, served),
+            served);
+    CompletableFuture<List<StoredRow>> rows =
+        KeyListLookup.start(keys, table.sharding(), memory, bundles);
+    bundles.send(shards -> anyShard.candidatesOf(shards, peers));
+    return rows;
+  }
+
+  /**
    * The rows of an ordered scan at one delta, by shard and then by key, if they are few and some
    * copy of each shard has them at once. Otherwise nothing, and a scan must find them.
    */
@@ -133,7 +164,8 @@ public final class Reads {
    * The same for rows with given values, through each index that suits in turn; and perhaps with
    * other rows.
    *
-   * @param values for some columns' ids, a vector of one row
+   * @param values for some columns' ids, a vector. Each row is one set of values that is wanted,
+   *     and before version 5 there can be only one
    */
   public CompletableFuture<Optional<List<KeyedRow>>> rowsByIndex(
       Table table,
@@ -147,8 +179,9 @@ public final class Reads {
         CompletableFuture.completedFuture(Optional.empty());
     for (IndexKey key : indexesFor(table, values.keySet(), options)) {
       if (table.backfillsAt(scan.last()).stream().noneMatch(it -> isSought(it, key, values))) {
-        int hash = IndexKey.hashes(key.columns().stream().map(values::get).toList())[0];
-        RangeCalls.ByIndex index = new RangeCalls.ByIndex(key, hash);
+        RangeCalls.ByIndex index =
+            RangeCalls.ByIndex.of(
+                key, IndexKey.hashes(key.columns().stream().map(values::get).toList()));
         found =
             found.thenCompose(
                 rows ->
@@ -171,9 +204,13 @@ public final class Reads {
 
   /** Rows that are older than a column do not store its default, so no index lists them. */
   private static boolean isSought(Backfill backfill, IndexKey key, Map<Integer, Vector> values) {
-    return key.columns().contains(backfill.column())
-        && Arrays.equals(
-            backfill.value(), Backfill.valueOf(requireNonNull(values.get(backfill.column()))));
+    if (!key.columns().contains(backfill.column())) {
+      return false;
+    }
+    Vector sought = requireNonNull(values.get(backfill.column()));
+    return IntStream.range(0, sought.size())
+        .mapToObj(row -> Backfill.valueOf(sought.select(new int[] {row}, 1)))
+        .anyMatch(value -> Arrays.equals(backfill.value(), value));
   }
 
   private CompletableFuture<Optional<List<KeyedRow>>> fewRows(
@@ -235,8 +272,7 @@ public final class Reads {
   }
 
   /** As many of a reply's rows as still fit its room once they have their defaults. */
-  private static ReadCalls.Rows fill(
-      ReadCalls.Rows reply, List<Backfill> backfills, ReplyRoom room) {
+  static ReadCalls.Rows fill(ReadCalls.Rows reply, List<Backfill> backfills, ReplyRoom room) {
     List<StoredRow> filled = new ArrayList<>(reply.rows().size());
     long bytes = 0;
     for (StoredRow stored : reply.rows()) {

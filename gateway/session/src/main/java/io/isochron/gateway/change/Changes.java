@@ -40,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -68,11 +69,16 @@ public final class Changes {
       CatalogState locked,
       Parameters parameters,
       Function<Tables, CompiledPlan> planner) {
+    Snapshot snapshot = snapshot(session, locked, parameters);
+    return run(session, statement, locked, snapshot, false, parameters, planner);
+  }
+
+  static Snapshot snapshot(SessionState session, CatalogState locked, Parameters parameters) {
     Snapshot snapshot = new Snapshot(session, parameters);
     if (session.settings().write() == null && !session.definitions().mayBePending()) {
       snapshot.knowing(locked); // A joined statement takes its table later, with its stream.
     }
-    return run(session, statement, locked, snapshot, false, parameters, planner);
+    return snapshot;
   }
 
   /**
@@ -93,7 +99,8 @@ public final class Changes {
     }
     if (!transaction.holdsWrite() && session.cluster().writes().isInTouch()) {
       try {
-        CatalogState locked = lock(session, catalog.state(), List.of(name), settings);
+        CatalogState locked =
+            session.proving(() -> lock(session, catalog.state(), List.of(name), settings));
         var _ = session.rights(locked);
         return locked;
       } catch (IsochronException e) {
@@ -103,7 +110,7 @@ public final class Changes {
         }
       }
     }
-    return lock(session, session.fresh(), List.of(name), settings);
+    return lock(session, session.freshForArrived(), List.of(name), settings);
   }
 
   private static CatalogState lock(
@@ -150,30 +157,12 @@ public final class Changes {
       Parameters parameters,
       Function<Tables, CompiledPlan> planner) {
     Transaction transaction = session.transaction();
-    Returned returned =
-        new Returned(
-            session.cluster().queryMemoryBytes(), session.memory().hold("the rows of RETURNING"));
+    Returned returned = new Returned(session);
     TableWriter writer = new TableWriter(session, statement.table(), known);
     try {
       Table table = writer.table();
-      Tables.Reference written = Tables.Reference.written(statement.table());
-      Tables.Reference read = Tables.Reference.current(statement.table());
-      CompiledPlan plan =
-          planner.apply(
-              name -> {
-                if (!name.equals(written) && !name.equals(read)) {
-                  return snapshot.resolve(name);
-                }
-                if (name.written()) {
-                  session.rights(known).requireAnyChange(table.id());
-                } else {
-                  snapshot.requireReadable(table);
-                }
-                return new Tables.Stored(table.id(), table.name(), table.schema());
-              });
-      for (Right right : needs(statement, (Planned.Change) plan.planned())) {
-        session.rights(known).require(right, table);
-      }
+      CompiledPlan plan = planner.apply(tables(session, statement, known, table, snapshot));
+      requireRights(session, statement, plan, known, table);
       // Its own changes are laid over a table's current rows, but have no place in its history.
       plan.planned()
           .resolved()
@@ -193,7 +182,8 @@ public final class Changes {
             plan,
             new Run(session, session.settings(), snapshot, parameters, own),
             writer,
-            returned);
+            0,
+            returned::add);
       }
       snapshot.requireRightsKept();
       long rows = writer.finish();
@@ -202,13 +192,7 @@ public final class Changes {
       } else {
         transaction.takeLock();
       }
-      String tag =
-          switch (statement.verb()) {
-            case INSERT, UPSERT -> "INSERT 0 " + rows;
-            case UPDATE -> "UPDATE " + rows;
-            case DELETE -> "DELETE " + rows;
-            case MERGE -> "MERGE " + rows;
-          };
+      String tag = tag(statement.verb(), rows);
       return plan.columns().isEmpty()
           ? new Result.Completed(tag)
           : new Result.Rows(plan.columns(), returned.source(tag));
@@ -217,6 +201,48 @@ public final class Changes {
       throw e;
     } finally {
       writer.fail();
+    }
+  }
+
+  /** What a change's names mean. Its own table is the one that it holds. */
+  static Tables tables(
+      SessionState session,
+      Statement.Change statement,
+      CatalogState known,
+      Table table,
+      Snapshot snapshot) {
+    Tables.Reference written = Tables.Reference.written(statement.table());
+    Tables.Reference read = Tables.Reference.current(statement.table());
+    return name -> {
+      if (!name.equals(written) && !name.equals(read)) {
+        return snapshot.resolve(name);
+      }
+      if (name.written()) {
+        session.rights(known).requireAnyChange(table.id());
+      } else {
+        snapshot.requireReadable(table);
+      }
+      return new Tables.Stored(table.id(), table.name(), table.schema());
+    };
+  }
+
+  static String tag(Statement.Verb verb, long rows) {
+    return switch (verb) {
+      case INSERT, UPSERT -> "INSERT 0 " + rows;
+      case UPDATE -> "UPDATE " + rows;
+      case DELETE -> "DELETE " + rows;
+      case MERGE -> "MERGE " + rows;
+    };
+  }
+
+  static void requireRights(
+      SessionState session,
+      Statement.Change statement,
+      CompiledPlan plan,
+      CatalogState known,
+      Table table) {
+    for (Right right : needs(statement, (Planned.Change) plan.planned())) {
+      session.rights(known).require(right, table);
     }
   }
 
@@ -233,8 +259,19 @@ public final class Changes {
     };
   }
 
-  private static void write(
-      SessionState session, CompiledPlan plan, Run run, TableWriter writer, Returned returned) {
+  /**
+   * Writes a plan's rows.
+   *
+   * @param carried how many columns of their own runs the rows end with; see {@link RunsPlan}
+   * @param returned takes the columns of RETURNING, and the carried ones, of the rows that count
+   */
+  static void write(
+      SessionState session,
+      CompiledPlan plan,
+      Run run,
+      TableWriter writer,
+      int carried,
+      Consumer<Rows> returned) {
     Planned.Change change = (Planned.Change) plan.planned();
     ChangeLayout layout = writer.layout(change.columns());
     if (!isBlind(change)) {
@@ -251,16 +288,14 @@ public final class Changes {
       return;
     }
     if (change.conflict() != Planned.Conflict.REFUSE) {
-      try (Conflicts conflicts = new Conflicts(session, change, run, writer, layout)) {
+      try (Conflicts conflicts = new Conflicts(session, change, run, writer, layout, carried)) {
         inTurn
             .apply(run.start(plan))
             .drain(
                 rows -> {
                   Rows written = conflicts.write(rows);
                   if (written.count() > 0 && plan.returned() != null) {
-                    plan.returned()
-                        .run(run.with(Planned.Change.WRITTEN, written))
-                        .drain(returned::add);
+                    plan.returned().run(run.with(Planned.Change.WRITTEN, written)).drain(returned);
                   }
                 });
       }
@@ -289,30 +324,35 @@ public final class Changes {
                       writer.update(
                           schema.keyCodec().encode(rows.columnRange(named, width).columns()),
                           batch);
-          case DELETE ->
-              namedKeys == null
-                  ? (_, batch) -> writer.add(batch)
-                  : (_, batch) -> writer.deleteNamed(batch);
+          case DELETE -> (_, batch) -> writer.add(batch);
         };
     inTurn
         .apply((namedKeys == null ? plan.query() : namedKeys).run(run))
         .drain(
             rows -> {
-              if (rows.count() > 0) {
+              Rows further = rows.columnRange(width, rows.width());
+              if (rows.count() > 0 && namedKeys != null) {
+                returned.accept(writer.deleteNamed(layout.arrange(rows, op)).of(further));
+              } else if (rows.count() > 0) {
                 sink.accept(rows, layout.arrange(rows, op));
-                returned.add(rows.columnRange(width, rows.width()));
+                returned.accept(further);
               }
             });
   }
 
   /** Those of a change's queries, and of the defaults and checks that its writer computes. */
   private static List<SequenceCall> sequenceCalls(CompiledPlan plan, ChangeLayout layout) {
+    List<SequenceCall> calls = sequenceCalls(plan);
+    if (((Planned.Change) plan.planned()).verb() != Statement.Verb.DELETE) {
+      calls.addAll(layout.sequenceCalls(!calls.isEmpty()));
+    }
+    return calls;
+  }
+
+  static List<SequenceCall> sequenceCalls(CompiledPlan plan) {
     List<SequenceCall> calls = new ArrayList<>(plan.query().sequenceCalls());
     if (plan.returned() != null) {
       calls.addAll(plan.returned().sequenceCalls());
-    }
-    if (((Planned.Change) plan.planned()).verb() != Statement.Verb.DELETE) {
-      calls.addAll(layout.sequenceCalls(!calls.isEmpty()));
     }
     return calls;
   }

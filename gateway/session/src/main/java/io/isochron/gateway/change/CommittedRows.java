@@ -7,14 +7,14 @@ import io.isochron.gateway.read.TableAccess;
 import java.util.Collections;
 
 /** Reads a few columns of many rows, of a table that the write holds. Thread-safe; it blocks. */
-final class CommittedRows {
+public final class CommittedRows {
   /** The keys of one lookup through the stage, which gives whole rows. */
   private static final int SLOW_KEYS = 256;
 
   private final TableAccess table;
   private final Fills fills;
 
-  CommittedRows(TableAccess table) {
+  public CommittedRows(TableAccess table) {
     this.table = table;
     fills = table.session().cluster().writes().fills();
   }
@@ -23,7 +23,7 @@ final class CommittedRows {
    * The columns and SYS_FROM, which is 0 for an absent row, of the first few of one shard's keys.
    * The keys ascend.
    */
-  Batch read(int shard, Batch keys, int[] columns) {
+  public Batch read(int shard, Batch keys, int[] columns) {
     if (keys.rows() == 0 || table.isPending()) {
       return StoredRow.toBatch(Collections.nCopies(keys.rows(), StoredRow.ABSENT), columns);
     }

@@ -27,6 +27,9 @@ final class Conflicts implements AutoCloseable {
   private final ChangeLayout layout;
   private final LatestRows latest;
 
+  /** How many columns of their own runs the rows end with. The written ones keep those. */
+  private final int carried;
+
   private final List<UniqueConflicts> uniques = new ArrayList<>();
 
   /** For each of those, the values that the statement has written. */
@@ -37,7 +40,9 @@ final class Conflicts implements AutoCloseable {
       Planned.Change change,
       Run run,
       TableWriter writer,
-      ChangeLayout layout) {
+      ChangeLayout layout,
+      int carried) {
+    this.carried = carried;
     this.change = change;
     this.run = run;
     this.writer = writer;
@@ -65,7 +70,7 @@ final class Conflicts implements AutoCloseable {
     Batch offered = changes(proposed.columnRange(width, 2 * width));
     writer.test(offered, ChangeLayout.Locator.NOWHERE);
     int[] chosen = writer.claimOnce(offered.keys(), wanted(proposed));
-    Rows kept = proposed.columnRange(0, width).select(chosen, chosen.length);
+    Rows kept = whole(proposed).select(chosen, chosen.length);
     if (kept.count() > 0) {
       writer.add(changes(kept));
     }
@@ -113,7 +118,9 @@ final class Conflicts implements AutoCloseable {
   private Rows writeMerged(Rows proposed, Plan merge) {
     writer.test(changes(proposed), ChangeLayout.Locator.NOWHERE);
     UniqueConflicts.Found found = uniques.getFirst().find(proposed, written.getFirst()::number);
-    Run both = run.with(Planned.Arbiters.MET, proposed.beside(found.present()));
+    Rows offered = proposed.columnRange(0, change.columns().size());
+    Run both =
+        run.with(Planned.Arbiters.MET, offered.beside(found.present()).beside(runs(proposed)));
     Rows merged = Expressions.gather(merge.types(), Query.prepare(merge).run(both)::drain);
     LongVector wanted = wanted(merged);
     for (int row = 0; row < merged.count(); row++) {
@@ -129,7 +136,7 @@ final class Conflicts implements AutoCloseable {
     }
     Selection kept = new Selection(merged.count());
     kept.keepTrue(wanted);
-    Rows whole = merged.columnRange(0, proposed.width());
+    Rows whole = whole(merged);
     Rows inserted = kept.copy().keep(at -> !found.isPresent(kept.get(at))).of(whole);
     Rows updated = kept.copy().keep(at -> found.isPresent(kept.get(at))).of(whole);
     if (inserted.count() > 0) {
@@ -141,8 +148,16 @@ final class Conflicts implements AutoCloseable {
     return kept.of(whole);
   }
 
-  private static LongVector wanted(Rows merged) {
-    return (LongVector) merged.column(merged.width() - 1);
+  private Rows whole(Rows merged) {
+    return merged.columnRange(0, change.columns().size()).beside(runs(merged));
+  }
+
+  private Rows runs(Rows rows) {
+    return rows.columnRange(rows.width() - carried, rows.width());
+  }
+
+  private LongVector wanted(Rows merged) {
+    return (LongVector) merged.column(merged.width() - 1 - carried);
   }
 
   private Batch changes(Rows whole) {

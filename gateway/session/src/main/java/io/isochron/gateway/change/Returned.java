@@ -3,6 +3,7 @@ package io.isochron.gateway.change;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.RowSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,9 +16,9 @@ final class Returned {
   private final long maxBytes;
   private long bytes;
 
-  Returned(long maxBytes, Hold memory) {
-    this.memory = memory;
-    this.maxBytes = maxBytes;
+  Returned(SessionState session) {
+    memory = session.memory().hold("the rows of RETURNING");
+    maxBytes = session.cluster().queryMemoryBytes();
   }
 
   void add(Rows rows) {

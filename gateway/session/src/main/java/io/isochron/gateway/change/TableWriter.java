@@ -190,6 +190,14 @@ final class TableWriter {
     }
   }
 
+  /** As {@link RowWatch#standsForMany}. */
+  void standsForMany() {
+    if (watch != null) {
+      watch.standsForMany();
+      expectLookups();
+    }
+  }
+
   /** What the statement writes depends on the rows that it finds. */
   void dependsOnRows() {
     session.transaction().dependsOnRowsOf(table().id());
@@ -582,15 +590,16 @@ final class TableWriter {
     }
   }
 
-  /** Deletes keys that may have no row. The lookup serves only to count those that do. */
-  void deleteNamed(Batch deletes) {
+  /** Deletes keys that may have no row. The lookup serves only to select those that do. */
+  Selection deleteNamed(Batch deletes) {
     BytesVector named = deletes.keys();
     List<StoredRow> before = lookUp(new OverlaidTable(committed, staged()), named);
     int[] numbers = keys.number(named);
-    for (int row = 0; row < named.size(); row++) {
-      rows += before.get(row).exists() && keys.add(numbers[row]) ? 1 : 0;
-    }
+    Selection gone =
+        new Selection(named.size()).keep(row -> before.get(row).exists() && keys.add(numbers[row]));
+    rows += gone.size();
     send(deletes);
+    return gone;
   }
 
   private OverlaidTable visible() {

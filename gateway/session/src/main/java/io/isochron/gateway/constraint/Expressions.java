@@ -121,7 +121,7 @@ public final class Expressions {
   }
 
   /** Selects the rows in which no value is NULL. */
-  static Selection withoutNulls(Rows rows) {
+  public static Selection withoutNulls(Rows rows) {
     Selection kept = new Selection(rows.count());
     for (Vector column : rows.columns()) {
       if (column.mayHaveNulls()) {

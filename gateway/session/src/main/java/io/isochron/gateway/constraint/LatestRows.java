@@ -80,6 +80,10 @@ public final class LatestRows implements AutoCloseable {
       return new Values(set.types(), set.rows());
     }
 
+    private Values slice(int from, int to) {
+      return new Values(types, rows.slice(from, to), areOfChildren);
+    }
+
     private Expr equalTo(List<Expr> held, List<Expr> own) {
       return areOfChildren ? equal(own, held) : equal(held, own);
     }
@@ -232,13 +236,8 @@ public final class LatestRows implements AutoCloseable {
   /** As {@link #matching}, among the rows that the write has not changed. */
   public void matchingUnchanged(
       Table table, List<Column> wanted, List<Integer> ids, Values values, Consumer<Rows> sink) {
-    if (values.rows.count() == 0) {
-      return;
-    }
     List<ScanColumn> columns = new ArrayList<>(wanted.stream().map(ScanColumn::of).toList());
     columns.add(ScanColumn.Hidden.KEY);
-    Plan scan = new Plan.TableScan(reference(table), columns);
-    List<Expr> held = Expressions.inputs(ids, wanted);
     int[] withoutKey =
         IntStream.range(0, columns.size() + values.types.size())
             .filter(it -> it != wanted.size())
@@ -255,12 +254,64 @@ public final class LatestRows implements AutoCloseable {
             sink.accept(kept.of(rows.pick(withoutKey)));
           }
         };
+    matchingCommitted(table, columns, Expressions.inputs(ids, wanted), ids, values, unchanged);
+  }
+
+  /** Whether a committed row has one of some values, whatever the write has done to it. */
+  boolean hasCommitted(Table table, List<Integer> ids, Values values) {
+    List<Column> columns = Expressions.columns(table.schema(), ids);
+    AtomicBoolean found = new AtomicBoolean();
+    matchingCommitted(
+        table,
+        columns.stream().map(ScanColumn::of).toList(),
+        Expressions.inputs(ids, columns),
+        ids,
+        values,
+        rows -> found.compareAndSet(false, rows.count() > 0));
+    return found.get();
+  }
+
+  private void matchingCommitted(
+      Table table,
+      List<ScanColumn> columns,
+      List<Expr> held,
+      List<Integer> ids,
+      Values values,
+      Consumer<Rows> sink) {
     int count = values.rows.count();
-    int done = count > MOST_LOOKUPS ? 0 : lookUp(scan, held, values, unchanged);
-    if (done < count) {
-      Values rest = new Values(values.types, values.rows.slice(done, count), values.areOfChildren);
-      run(join(scan, held, rest), given(rest), this::committed).drain(unchanged);
+    if (count == 0) {
+      return;
     }
+    Plan.TableScan scan = new Plan.TableScan(reference(table), columns);
+    IndexedValues index = IndexedValues.of(committed(table), scan, ids, values);
+    int done =
+        index != null
+            ? lookUp(index, scan, held, values, sink)
+            : count > MOST_LOOKUPS ? 0 : lookUp(scan, held, values, sink);
+    if (done < count) {
+      Values rest = values.slice(done, count);
+      run(join(scan, held, rest), given(rest), this::committed).drain(sink);
+    }
+  }
+
+  /** Finds the rows of many values at a time by an index. Returns for how many it could. */
+  private int lookUp(
+      IndexedValues index, Plan scan, List<Expr> held, Values values, Consumer<Rows> sink) {
+    int count = values.rows.count();
+    for (int done = 0; done < count; done += IndexedValues.AT_ONCE) {
+      Values some = values.slice(done, Math.min(count, done + IndexedValues.AT_ONCE));
+      Rows found = index.candidates(some.rows);
+      if (found == null) {
+        return done;
+      }
+      if (found.count() > 0) {
+        Map<String, Supplier<RowCursor>> views = new HashMap<>(given(some));
+        views.put(ROWS, () -> RowCursor.of(found));
+        Plan rows = new Plan.SystemView(ROWS, scan.types());
+        run(join(rows, held, some), views, this::committed).drain(sink);
+      }
+    }
+    return count;
   }
 
   /**

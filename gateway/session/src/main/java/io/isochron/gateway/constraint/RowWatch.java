@@ -29,10 +29,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
@@ -45,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * once, and gathers the values for which the others must be checked afterwards. Thread-safe.
  */
 public final class RowWatch implements AutoCloseable {
+  /** From so many changes on, reading them back in bulk is quicker than gathering all values. */
+  private static final int MANY_CHANGES = 4 * Batch.ROWS;
+
   private final SessionState session;
   private final Table table;
   private final Schema schema;
@@ -63,6 +68,14 @@ public final class RowWatch implements AutoCloseable {
 
   private final AtomicLong changeCount = new AtomicLong();
 
+  /** The unique constraints whose values can be left to {@link ChangedValues}. */
+  private final Set<Constraint> comparable = new HashSet<>();
+
+  /** Both are empty unless it {@link #standsForMany}. */
+  private final Map<Constraint, Handovers> handovers = new LinkedHashMap<>();
+
+  private final List<ForwardReferences> references = new ArrayList<>();
+
   /** Unless it {@code gathers}, it only tests CHECK constraints. */
   public RowWatch(SessionState session, CatalogState state, Table table, boolean gathers) {
     this.session = session;
@@ -76,6 +89,11 @@ public final class RowWatch implements AutoCloseable {
       if (constraint instanceof Constraint.Unique unique) {
         // Before the statement counts among the table's changes.
         var _ = new UniqueValues(session, schema, unique).staged(table.id());
+        if (unique.timing() == Constraint.Timing.NOT_DEFERRABLE
+            && !session.definitions().known().hasDefinitions()
+            && table.shards().stream().anyMatch(it -> it.lastChange() > 0)) {
+          comparable.add(unique);
+        }
       }
       if (constraint instanceof Constraint.Unique || constraint instanceof Constraint.ForeignKey) {
         written.put(
@@ -96,6 +114,20 @@ public final class RowWatch implements AutoCloseable {
   /** The statement may change a key several times. It must say so before its first change. */
   public void mayRepeatKeys() {
     departures.forEach(it -> departed.put(it, new DepartedRows(session, table, it)));
+  }
+
+  /**
+   * Each row stands for a statement, and has a key of its own. So it also refuses what might pass
+   * only because the checks come at the end. One thread then shows it the rows, in their order.
+   */
+  public void standsForMany() {
+    for (Constraint constraint : written.keySet()) {
+      if (constraint instanceof Constraint.Unique unique) {
+        handovers.put(unique, new Handovers(session, schema, unique));
+      } else if (constraint instanceof Constraint.ForeignKey key && key.parent() == table.id()) {
+        references.add(new ForwardReferences(schema, key));
+      }
+    }
   }
 
   /** It is shown every row that the write has staged, and not just one statement's. */
@@ -209,8 +241,22 @@ public final class RowWatch implements AutoCloseable {
     if (upserts.size() == 0) {
       return;
     }
+    handovers.forEach(
+        (unique, values) -> {
+          if (mayChange(unique.usedColumns())) {
+            values.add(changes, former);
+          }
+        });
+    for (ForwardReferences each : references) {
+      if (mayChange(each.parentColumns())) {
+        each.requireNone(changes);
+      }
+    }
     written.forEach(
         (constraint, gathered) -> {
+          if (isReadBack(constraint)) {
+            return;
+          }
           List<Column> columns = Expressions.columns(schema, constraint.usedColumns());
           Rows all = Expressions.rowsOf(changes, schema, columns);
           Selection given = upserts;
@@ -223,11 +269,13 @@ public final class RowWatch implements AutoCloseable {
               constraint instanceof Constraint.Unique unique
                   ? new UniqueValues(session, schema, unique).of(rows)
                   : referring((Constraint.ForeignKey) constraint, rows);
-          // No lookup or join finds a NULL, which counts under NULLS NOT DISTINCT.
-          boolean hasNull = Expressions.withoutNulls(values).size() < values.count();
-          Runnable gather = hasNull ? gathered::addEverything : () -> gathered.add(values);
-          Locks.holding(lock, gather);
+          Locks.holding(lock, () -> UniqueValues.gather(values, gathered));
         });
+  }
+
+  /** Once true, it stays so. */
+  private boolean isReadBack(Constraint constraint) {
+    return changeCount.get() >= MANY_CHANGES && comparable.contains(constraint);
   }
 
   private Rows referring(Constraint.ForeignKey key, Rows rows) {
@@ -273,11 +321,16 @@ public final class RowWatch implements AutoCloseable {
    * and leaves the rest to the transaction. The caller takes over what is returned.
    */
   public List<Departures> finish() {
+    handovers.values().forEach(Handovers::requireNone);
     PendingChecks pending = session.transaction().checks();
     for (var rest = written.entrySet().iterator(); rest.hasNext(); ) {
       var next = rest.next();
       Constraint constraint = next.getKey();
       boolean isDue = mayChange(constraint.usedColumns()) && !next.getValue().isEmpty();
+      if (constraint instanceof Constraint.Unique unique && isReadBack(unique)) {
+        finishByReadingBack(unique);
+        continue;
+      }
       if (constraint instanceof Constraint.Unique unique) {
         finishUnique(unique, next.getValue(), isDue && !pending.isDeferred(table, unique));
         isDue &= pending.isDeferred(table, unique);
@@ -294,6 +347,23 @@ public final class RowWatch implements AutoCloseable {
     List<Departures> all = List.copyOf(departures);
     departures.clear();
     return all;
+  }
+
+  private void finishByReadingBack(Constraint.Unique unique) {
+    UniqueValues counted = new UniqueValues(session, schema, unique);
+    counted.staged(table.id()).addEverything();
+    if (mayChange(unique.usedColumns())) {
+      try (LatestRows latest = new LatestRows(session);
+          ValueSet values = new ValueSet(session, counted.types())) {
+        ChangedValues.addTo(values, session, latest, table.id(), unique);
+        // A committed row with such a value may be among the staged ones that were left out.
+        if (values.mayHaveRepeats()
+            || latest.hasCommitted(
+                latest.table(table.id()), unique.columns(), LatestRows.Values.of(values))) {
+          Checks.requireUnique(session, latest, table.id(), unique, values, true);
+        }
+      }
+    }
   }
 
   private void finishUnique(Constraint.Unique unique, ValueSet values, boolean checks) {
@@ -316,6 +386,7 @@ public final class RowWatch implements AutoCloseable {
   @Override
   public void close() {
     written.values().forEach(ValueSet::close);
+    handovers.values().forEach(Handovers::close);
     departures.forEach(Departures::close);
     departed.values().forEach(DepartedRows::close);
   }

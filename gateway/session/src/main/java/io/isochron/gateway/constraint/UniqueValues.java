@@ -29,6 +29,15 @@ record UniqueValues(SessionState session, Schema schema, Constraint.Unique uniqu
     return counted(rows).of(all(rows));
   }
 
+  /** No lookup or join finds a NULL, which counts under NULLS NOT DISTINCT. */
+  static void gather(Rows values, ValueSet into) {
+    if (Expressions.withoutNulls(values).size() < values.count()) {
+      into.addEverything();
+    } else {
+      into.add(values);
+    }
+  }
+
   /** The values of all the rows, whether or not they count. */
   Rows all(Rows rows) {
     return rows.columnRange(0, unique.columns().size());

@@ -1,7 +1,5 @@
 package io.isochron.gateway.read;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.isochron.coordinator.write.StagedRows;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
@@ -18,8 +16,10 @@ import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.context.FewRows;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.context.ViewSummaries;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,14 +42,17 @@ public record OverlaidTable(TableAccess committed, StagedRows staged) implements
 
   @Override
   public List<StoredRow> lookup(BytesVector keys) {
-    List<StoredRow> rows = committed.lookup(keys);
     if (staged.isEmpty()) {
-      return rows;
+      return committed.lookup(keys);
     }
     var changes = staged.find(keys);
-    return IntStream.range(0, keys.size())
-        .mapToObj(row -> requireNonNullElse(changes.get(row), rows.get(row)))
-        .toList();
+    int[] others =
+        IntStream.range(0, keys.size()).filter(row -> changes.get(row) == null).toArray();
+    Iterator<StoredRow> rows =
+        committed.lookup((BytesVector) keys.select(others, others.length)).iterator();
+    List<StoredRow> found = new ArrayList<>(keys.size());
+    changes.forEach(change -> found.add(change == null ? rows.next() : change));
+    return found;
   }
 
   /** No index has the staged rows, so they all come too, and the query's conditions sift them. */

@@ -42,6 +42,18 @@ public final class PlanCache {
     return kept == null ? null : kept.plan;
   }
 
+  /** For a statement without parameters that is unlikely to come again. */
+  public static Planned planOnce(
+      Statement.Plannable statement,
+      ZoneId zone,
+      Tables tables,
+      Account memory,
+      Runnable checkCancelled) {
+    try (Expansions views = new Expansions(tables, memory, checkCancelled)) {
+      return Planner.plan(statement, List.of(), zone, views);
+    }
+  }
+
   /** A plan that holds for these tables. */
   public CompiledPlan plan(
       Statement.Plannable statement,

@@ -138,19 +138,14 @@ public record TableAccess(
 
   private List<StoredRow> find(BytesVector keys) {
     try (Hold memory = session.memory().hold("the rows of a list of keys")) {
+      Reads reads = session.cluster().reads();
+      Consumer<Node> served = node -> answerers.note(Answerers.Kind.LOOKUP, table.id(), node);
       return session
           .cancellation()
           .await(
-              session
-                  .cluster()
-                  .reads()
-                  .lookup(
-                      table,
-                      last,
-                      keys,
-                      options,
-                      memory,
-                      node -> answerers.note(Answerers.Kind.LOOKUP, table.id(), node)));
+              session.readSet() == null
+                  ? reads.lookup(table, last, keys, options, memory, served)
+                  : reads.lookupBundled(table, last, keys, options, memory, served));
     }
   }
 

@@ -307,6 +307,12 @@ public final class Overlay {
   /** No savepoint is left. */
   synchronized void forgetMarks() {
     undo = null;
+    for (Changes changes : tables.values()) {
+      // Those before the last that could not be undone have been passed already.
+      for (int i = changes.layers.size() - 1; i >= 0 && changes.layers.get(i).undoable; i--) {
+        changes.layers.get(i).undoable = false;
+      }
+    }
     hidden.forEach(this::hide);
   }
 

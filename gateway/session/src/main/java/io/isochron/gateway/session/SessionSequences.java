@@ -1,5 +1,6 @@
 package io.isochron.gateway.session;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Command;
@@ -16,13 +17,18 @@ import io.isochron.core.run.Futures;
 import io.isochron.core.run.Locks;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A session's use of sequences. No rollback undoes any of it. Thread-safe; its calls block. */
 public final class SessionSequences {
@@ -40,6 +46,12 @@ public final class SessionSequences {
 
   /** Those of its earlier try, which it gets again. They end with the statement. */
   private final Map<Integer, Range> returned = new ConcurrentHashMap<>();
+
+  /** All that an {@link Attempt} has been given, in order; null at other times. */
+  private @Nullable List<Range> lent;
+
+  /** For each sequence, those that attempts have given back. They end with the batch. */
+  private final Map<Integer, Deque<Range>> takenBack = new ConcurrentHashMap<>();
 
   private Map<Integer, Long> currentAtStart = Map.of();
   private int lastUsedAtStart;
@@ -67,7 +79,10 @@ public final class SessionSequences {
   private void draw(Sequence sequence, int wanted, LongVector numbers) {
     Sequence.Options options = sequence.options();
     Map<Integer, Range> stock = returned.containsKey(sequence.id()) ? returned : cached;
-    Range range = stock.remove(sequence.id());
+    Deque<Range> again = takenBack.get(sequence.id());
+    Range range = again != null && !again.isEmpty() ? again.removeFirst() : null;
+    boolean isAgain = range != null && range.sequence.equals(sequence);
+    range = isAgain ? range : stock.remove(sequence.id());
     if (range == null || !range.sequence.equals(sequence)) {
       long count = Math.max(Math.min(wanted, Sequences.MOST_AT_ONCE), options.cache());
       long first = atItsPace(new Command.TakeNumbers(sequence, write(), count));
@@ -79,10 +94,14 @@ public final class SessionSequences {
     for (int i = 0; i < used; i++) {
       numbers.append(range.next + i * options.increment());
     }
-    if (used < range.count) {
-      stock.put(
-          sequence.id(),
-          new Range(sequence, range.next + used * options.increment(), range.count - used));
+    if (lent != null) {
+      lent.add(new Range(sequence, range.next, used));
+    }
+    Range rest = new Range(sequence, range.next + used * options.increment(), range.count - used);
+    if (rest.count > 0 && isAgain) {
+      requireNonNull(again).addFirst(rest);
+    } else if (rest.count > 0) {
+      stock.put(sequence.id(), rest);
     }
     current.put(sequence.id(), numbers.get(numbers.size() - 1));
     lastUsed = sequence.id();
@@ -103,6 +122,7 @@ public final class SessionSequences {
           drawn.remove(sequence.id());
           returned.remove(sequence.id());
           cached.remove(sequence.id());
+          takenBack.remove(sequence.id());
           if (isCalled) {
             current.put(sequence.id(), value);
           }
@@ -136,8 +156,7 @@ public final class SessionSequences {
   /** Runs a statement that may {@link #repeat}. */
   public <T> T repeatable(Supplier<T> statement) {
     drawn.clear();
-    currentAtStart = Map.copyOf(current);
-    lastUsedAtStart = lastUsed;
+    noteStart();
     try {
       return statement.get();
     } finally {
@@ -152,12 +171,47 @@ public final class SessionSequences {
    *     it may have saved later ones, so an update needs new ones.
    */
   public void repeat(boolean keepsNumbers) {
-    current.clear();
-    current.putAll(currentAtStart);
-    lastUsed = lastUsedAtStart;
+    goBackToStart();
     if (keepsNumbers) {
       returned.putAll(drawn);
     }
+  }
+
+  private void noteStart() {
+    currentAtStart = Map.copyOf(current);
+    lastUsedAtStart = lastUsed;
+  }
+
+  private void goBackToStart() {
+    current.clear();
+    current.putAll(currentAtStart);
+    lastUsed = lastUsedAtStart;
+  }
+
+  void beginLending() {
+    noteStart();
+    lent = new ArrayList<>();
+  }
+
+  /** The next draws get the lent numbers again. */
+  void takeBack() {
+    for (Range range : requireNonNull(lent).reversed()) {
+      takenBack.computeIfAbsent(range.sequence.id(), _ -> new ArrayDeque<>()).addFirst(range);
+    }
+    lent.clear();
+    goBackToStart();
+  }
+
+  void endLending() {
+    lent = null;
+  }
+
+  /**
+   * The statements that they were drawn for will not run. A later one must get numbers above those
+   * that other sessions have had by then.
+   */
+  void dropTakenBack() {
+    takenBack.clear();
   }
 
   /** DISCARD ALL. */

@@ -56,6 +56,12 @@ public final class SessionState {
   /** That of a state which the running statement has found to be the latest, if it has one. */
   private volatile long provenIndex = Long.MAX_VALUE;
 
+  /** How many of the client's messages had arrived as a change last began a proof; or 0. */
+  private long provenArrivals;
+
+  /** That of the state which it found. */
+  private long indexForArrived;
+
   private final OwnDefinitions definitions;
   private final SessionSequences sequences = new SessionSequences(this);
 
@@ -296,8 +302,40 @@ public final class SessionState {
     return known.index() >= provenIndex ? definitions.over(known).state() : fresh();
   }
 
+  /**
+   * As {@link #fresh}, for a change. One proof serves all the changes that had arrived when it
+   * began, since their client cannot have heard of anything later before it sent them.
+   */
+  public CatalogState freshForArrived() {
+    CatalogState known = cluster.catalog().state();
+    if (client.reached() > provenArrivals || known.index() < indexForArrived) {
+      return proving(this::fresh);
+    }
+    return definitions.over(acceptFresh(known)).state();
+  }
+
+  /**
+   * Runs a step of a change after which the gateway's state is fresh, and returns what it gives.
+   */
+  public CatalogState proving(Supplier<CatalogState> step) {
+    long arrived = client.arrived();
+    CatalogState state = step.get();
+    provenArrivals = arrived;
+    indexForArrived = cluster.catalog().state().index();
+    provenIndex = indexForArrived;
+    return state;
+  }
+
+  /** A statement begins that may wait for others, so that those after it should see their work. */
+  public void forgetProof() {
+    provenArrivals = 0;
+  }
+
   CatalogState freshFromCatalog() {
-    CatalogState state = cancellation().await(cluster.fresh(settings()));
+    return acceptFresh(cancellation().await(cluster.fresh(settings())));
+  }
+
+  private CatalogState acceptFresh(CatalogState state) {
     var _ = rights(state);
     advisoryLocks.requireHeld(state);
     provenIndex = state.index();
@@ -400,6 +438,7 @@ public final class SessionState {
   /** As {@link Session#fail}. */
   public CompletableFuture<IsochronException> fail(IsochronException error) {
     watchdog.stop();
+    sequences.dropTakenBack();
     Transaction failing = transaction();
     failing.fail(error);
     repeats.noteTold(error);
@@ -430,6 +469,7 @@ public final class SessionState {
     Transaction ending = transaction();
     transaction = null;
     countStep();
+    sequences.dropTakenBack();
     ending.dropSavepoints();
     Runnable end = commit && !ending.hasFailed() ? () -> commit(ending) : () -> rollBack(ending);
     if (ending.hasCursors()) {

@@ -47,6 +47,9 @@ public final class Transaction {
   /** An implicit transaction whose client takes longer than this is no small statement. */
   private static final Duration BRIEF_SILENCE = Duration.ofMillis(200);
 
+  /** Enough to find a failing run among very many. Each may leave a range for nodes to skip. */
+  private static final int MOST_UNDONE = 32;
+
   /**
    * How its work stood at a savepoint.
    *
@@ -109,6 +112,12 @@ public final class Transaction {
   private @Nullable Savepoints savepoints;
 
   private JoinedWrite joined;
+
+  /** The texts of the changes whose runs have turned out not to go together. */
+  private Set<String> singly = Set.of();
+
+  /** Its {@link Attempt}s that were, since it last went back to a savepoint. */
+  private int undone;
 
   Transaction(
       Cluster cluster,
@@ -402,6 +411,27 @@ public final class Transaction {
   void resume() {
     failed = false;
     unexpected = null;
+    undone = 0;
+  }
+
+  /** Whether queued runs of a change may be tried as one. */
+  public boolean mayRunTogether(String text, Settings settings) {
+    return !failed
+        && undone < MOST_UNDONE
+        && !singly.contains(text)
+        && settings.write() == null
+        && !joined.exists()
+        && !ownsSharedWrite();
+  }
+
+  /** From now on they may not. Only the latest few are remembered. */
+  public void runSingly(String text) {
+    singly = singly.isEmpty() || singly.size() == MOST_UNDONE ? new TreeSet<>() : singly;
+    singly.add(text);
+  }
+
+  void countUndone() {
+    undone++;
   }
 
   /** It is about to end. */

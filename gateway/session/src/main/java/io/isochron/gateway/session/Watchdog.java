@@ -15,6 +15,7 @@ public final class Watchdog {
   private volatile @Nullable Cancellation running;
   private Scheduler.@Nullable Timer statementTimer;
   private volatile @Nullable IdleWatch idle;
+  private volatile @Nullable Cancellation timedOut;
 
   Watchdog(Cluster cluster, Client client) {
     this.cluster = cluster;
@@ -28,9 +29,11 @@ public final class Watchdog {
     running = statement;
     if (!timeout.isZero()) {
       Runnable expire =
-          () ->
-              statement.cancel(
-                  SqlState.CANCELLED.error("canceling statement due to statement timeout"));
+          () -> {
+            timedOut = statement;
+            statement.cancel(
+                SqlState.CANCELLED.error("canceling statement due to statement timeout"));
+          };
       statementTimer = cluster.scheduler().after(timeout, expire);
     }
     return statement;
@@ -38,6 +41,12 @@ public final class Watchdog {
 
   @Nullable Cancellation running() {
     return running;
+  }
+
+  /** Whether the running statement has. */
+  public boolean hasTimedOut() {
+    Cancellation statement = running;
+    return statement != null && statement.equals(timedOut);
   }
 
   /** Stops both timers. */

@@ -46,6 +46,7 @@ public final class Traffic {
   private final Network network;
   private final Latencies pointReads = new Latencies();
   private final LongAdder rowsReceived = new LongAdder();
+  private final LongAdder runsTogether = new LongAdder();
   private final LongAdder sessions = new LongAdder();
   private final Map<SqlState, LongAdder> errors = new ConcurrentHashMap<>();
   private volatile Recent recent = new Recent(List.of());
@@ -69,6 +70,11 @@ public final class Traffic {
   /** Changed rows taken from clients, whether or not their write commits. */
   public LongAdder rowsReceived() {
     return rowsReceived;
+  }
+
+  /** Statements that have run as one change with others. */
+  public LongAdder runsTogether() {
+    return runsTogether;
   }
 
   /** The sessions that are open. */

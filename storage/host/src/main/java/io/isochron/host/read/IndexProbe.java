@@ -7,10 +7,10 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.packed.PackedBatch;
+import io.isochron.core.schema.IndexKey;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Scan;
 import io.isochron.host.copy.CopyHandle;
-import io.isochron.nodeapi.RangeCalls;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,17 +25,21 @@ final class IndexProbe {
 
   private IndexProbe() {}
 
-  /** The rows in key order, and perhaps others; or null if there is no room for them. */
+  /**
+   * The rows of some ascending hashes in key order, and perhaps others; or null if there is no room
+   * for them.
+   */
   static @Nullable List<KeyedRow> read(
       CopyHandle handle,
       ShardView view,
       Schema schema,
       Scan scan,
-      RangeCalls.ByIndex wanted,
+      IndexKey index,
+      int[] wanted,
       RangeServer.Room room) {
     try {
-      BytesVector listed = handle.copy().keysByIndex(wanted.key(), wanted.hash(), room.rows);
-      if (listed == null && !handle.copy().hasIndex(wanted.key())) {
+      BytesVector listed = listed(handle, index, wanted, room.rows);
+      if (listed == null && !handle.copy().hasIndex(index)) {
         throw SqlState.UNAVAILABLE.error("its copy has yet to build the index");
       }
       if (listed == null) {
@@ -45,7 +49,7 @@ final class IndexProbe {
         handle.requireHistory(view.engineDelta());
         return List.of();
       }
-      NavigableSet<byte[]> keys = staged(view, schema, wanted);
+      NavigableSet<byte[]> keys = staged(view, schema, index, wanted);
       for (int row = 0; row < listed.size(); row++) {
         keys.add(listed.get(row));
       }
@@ -58,10 +62,25 @@ final class IndexProbe {
     }
   }
 
+  private static @Nullable BytesVector listed(
+      CopyHandle handle, IndexKey index, int[] hashes, int most) {
+    BytesVector all = new BytesVector(0);
+    for (int hash : hashes) {
+      BytesVector keys = handle.copy().keysByIndex(index, hash, most - all.size());
+      if (keys == null) {
+        return null;
+      }
+      if (keys.size() > 0) {
+        all.appendRange(keys, 0, keys.size());
+      }
+    }
+    return all;
+  }
+
   private static NavigableSet<byte[]> staged(
-      ShardView view, Schema schema, RangeCalls.ByIndex wanted) {
+      ShardView view, Schema schema, IndexKey index, int[] wanted) {
     NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-    int[] ids = wanted.key().storedIds(schema);
+    int[] ids = index.storedIds(schema);
     int room = MOST_STAGED_ROWS;
     for (ShardView.Layer layer : view.layers()) {
       for (PackedBatch chunk : layer.chunks()) {
@@ -70,9 +89,9 @@ final class IndexProbe {
           throw SqlState.UNAVAILABLE.error("its copy has yet to apply delta " + layer.delta());
         }
         Batch changes = chunk.unpack(ids);
-        int[] hashes = wanted.key().hashes(changes, schema);
+        int[] hashes = index.hashes(changes, schema);
         for (int row = 0; row < hashes.length; row++) {
-          if (hashes[row] == wanted.hash()) {
+          if (Arrays.binarySearch(wanted, hashes[row]) >= 0) {
             keys.add(changes.keys().get(row));
           }
         }

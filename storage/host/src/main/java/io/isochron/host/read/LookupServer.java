@@ -2,6 +2,7 @@ package io.isochron.host.read;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.core.batch.StoredRow;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.MappedCopy;
@@ -10,6 +11,7 @@ import io.isochron.host.copy.Copies;
 import io.isochron.host.copy.CopyHandle;
 import io.isochron.host.stage.SharedKeys;
 import io.isochron.host.stage.Stages;
+import io.isochron.nodeapi.RangeCalls;
 import io.isochron.nodeapi.ReadCalls;
 import io.isochron.rpc.Network;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ public final class LookupServer {
   private static final int FEW_KEYS = 8;
 
   private static final int KEYS_A_STEP = 256;
+  private static final ReadCalls.Rows NO_ANSWER = new ReadCalls.Rows(List.of(), 0);
 
   private final Catalog catalog;
   private final Scheduler scheduler;
@@ -53,6 +56,14 @@ public final class LookupServer {
     new RangeServer(catalog, scheduler, copies, views).serve(network);
     network.serve(
         ReadCalls.LOOKUP, request -> views.onceHeardOf(request.needed(), () -> lookUp(request)));
+    network.serve(
+        ReadCalls.LOOKUPS,
+        request ->
+            views.onceHeardOf(
+                request.each().stream().mapToLong(ReadCalls.Lookup::needed).max().orElse(0),
+                () ->
+                    views.unlessAbandoned(
+                        Scheduler.Pool.LOOKUP, RangeCalls.TIMEOUT, () -> answer(request))));
     network.serve(
         ReadCalls.LAYOUT,
         request ->
@@ -88,6 +99,28 @@ public final class LookupServer {
       }
     }
     return views.unlessAbandoned(pool, request.timeout(), () -> answer(request));
+  }
+
+  private ReadCalls.Answers answer(ReadCalls.Lookups request) {
+    List<ReadCalls.Rows> answers = new ArrayList<>();
+    long bytes = 0;
+    for (ReadCalls.Lookup each : request.each()) {
+      answers.add(bytes < ReadCalls.Lookups.MOST_BYTES ? answerAtOnce(each) : NO_ANSWER);
+      bytes += StoredRow.bytesOf(answers.getLast().rows());
+    }
+    return new ReadCalls.Answers(answers);
+  }
+
+  private ReadCalls.Rows answerAtOnce(ReadCalls.Lookup request) {
+    try (CopyHandle handle = copies.acquire(request.copy())) {
+      ShardView view =
+          request.delta() < handle.copy().historyFloor()
+              ? null
+              : views.inMemory(handle, request.copy(), request.delta(), request.needed());
+      return view == null ? NO_ANSWER : answer(handle, view, request);
+    } catch (IsochronException _) {
+      return NO_ANSWER; // It is asked for alone, and refused then.
+    }
   }
 
   private ReadCalls.Rows answer(ReadCalls.Lookup request) {

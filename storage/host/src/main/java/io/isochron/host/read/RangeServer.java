@@ -116,6 +116,7 @@ final class RangeServer {
     List<RangeCalls.ShardRows> found = new ArrayList<>();
     List<Integer> refused = new ArrayList<>();
     Room room = new Room();
+    int[] hashes = request.index() == null ? new int[0] : request.index().hashes();
     Table table = catalog.state().tables().get(request.table());
     if (table == null) {
       throw SqlState.UNAVAILABLE.error("it does not know the table");
@@ -138,7 +139,13 @@ final class RangeServer {
             request.index() == null
                 ? read(view, handle, request.scan(), room)
                 : IndexProbe.read(
-                    handle, view, table.schema(), request.scan(), request.index(), room);
+                    handle,
+                    view,
+                    table.schema(),
+                    request.scan(),
+                    request.index().key(),
+                    hashes,
+                    room);
         if (rows == null) {
           return RangeCalls.Found.TOO_MANY;
         }

@@ -10,7 +10,7 @@ public interface Link {
     public static final String LOST = "08006";
     private static final long serialVersionUID = 1;
 
-    final String state;
+    public final String state;
 
     public Refused(String state, String sql, Throwable cause) {
       super("%s got %s: %s".formatted(sql, state, cause.getMessage()), cause);
@@ -20,6 +20,14 @@ public interface Link {
 
   /** The last rows of some statements, with tabs between their values. Throws {@link Refused}. */
   List<String> run(String sql);
+
+  /**
+   * Sends all the runs of a change before it reads any answer, and returns their counts of rows.
+   * Throws {@link Refused}.
+   *
+   * @param sql has a {@code ?} for each of a run's values
+   */
+  List<Integer> batch(String sql, List<List<Long>> runs);
 
   /** Ends the session. The next statement begins another. */
   void disconnect();

@@ -1,7 +1,10 @@
 package io.isochron.torture.clients;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.isochron.testkit.reshaping.Link;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -9,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A session on one gateway, or else on the next that answers. */
@@ -30,8 +34,30 @@ public final class JdbcLink implements Link {
         return statement.execute(sql) ? lines(statement.getResultSet()) : List.of();
       }
     } catch (SQLException e) {
-      throw new Refused(Connections.isLost(e) ? Refused.LOST : e.getSQLState(), sql, e);
+      throw refusal(sql, e);
     }
+  }
+
+  @Override
+  public List<Integer> batch(String sql, List<List<Long>> runs) {
+    try {
+      connection = connection == null ? connections.near(gateway) : connection;
+      try (PreparedStatement statement = connection.prepareStatement(sql)) {
+        for (List<Long> values : runs) {
+          for (int i = 0; i < values.size(); i++) {
+            statement.setLong(i + 1, values.get(i));
+          }
+          statement.addBatch();
+        }
+        return IntStream.of(statement.executeBatch()).boxed().toList();
+      }
+    } catch (SQLException e) {
+      throw refusal(sql, requireNonNullElse(e.getNextException(), e));
+    }
+  }
+
+  private static Refused refusal(String sql, SQLException e) {
+    return new Refused(Connections.isLost(e) ? Refused.LOST : e.getSQLState(), sql, e);
   }
 
   private static List<String> lines(ResultSet rows) throws SQLException {

@@ -1,5 +1,6 @@
 package io.isochron.torture.clients;
 
+import io.isochron.testkit.batching.Batcher;
 import io.isochron.testkit.reshaping.Logbook;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,6 +58,18 @@ public final class Traffic implements AutoCloseable {
     traffic.start(new Writer(trial, random.split(), 0));
     IntStream.range(0, 4)
         .forEach(i -> traffic.start(new Reshaping(trial, random.split(), i, book)));
+    return traffic;
+  }
+
+  /** A writer, and clients that send batches, which it adds to a list. */
+  public static Traffic batches(Trial trial, SplittableRandom random, List<Batcher> batchers) {
+    Traffic traffic = new Traffic();
+    traffic.start(new Writer(trial, random.split(), 0));
+    for (int i = 0; i < 4; i++) {
+      Batching client = new Batching(trial, random.split(), i);
+      batchers.add(client.batcher);
+      traffic.start(client);
+    }
     return traffic;
   }
 
