@@ -11,6 +11,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
@@ -23,11 +24,13 @@ import java.util.concurrent.locks.ReentrantLock;
 public final class MemoryLog implements ReplicatedLog {
   private final ProbeReply.Electorate voters;
   private final Replica replica;
+  private final int version;
   private final Scheduler scheduler;
   private final ReentrantLock lock = new ReentrantLock();
   private volatile long index;
 
-  private MemoryLog(String name, Replica replica, Scheduler scheduler) {
+  private MemoryLog(String name, Replica replica, Scheduler scheduler, int version) {
+    this.version = version;
     voters = new ProbeReply.Electorate(1, Set.of(name), Set.of());
     this.replica = replica;
     this.scheduler = scheduler;
@@ -47,7 +50,19 @@ public final class MemoryLog implements ReplicatedLog {
       Disk disk,
       List<Node> nodes,
       Beacon beacon) {
-    MemoryLog log = new MemoryLog(name, new Replica(disk, scheduler), scheduler);
+    return serve(name, network, scheduler, disk, nodes, beacon, Format.CURRENT);
+  }
+
+  /** The same for a cluster of at most this version, whatever this process writes. */
+  public static MemoryLog serve(
+      String name,
+      Network network,
+      Scheduler scheduler,
+      Disk disk,
+      List<Node> nodes,
+      Beacon beacon,
+      int version) {
+    MemoryLog log = new MemoryLog(name, new Replica(disk, scheduler), scheduler, version);
     log.replica.showOn(beacon);
     log.replica.previewWith(new Previews(log, network, scheduler));
     log.apply(new Entry(scheduler.now(), new Request.Bootstrap(disk.clusterId(), nodes)))
@@ -66,7 +81,16 @@ public final class MemoryLog implements ReplicatedLog {
     try {
       long next = index + 1;
       index = next;
-      return replica.apply(index, entry.encode());
+      Entry logged =
+          new Entry(
+              entry.time(),
+              entry.request(),
+              entry.audited(),
+              entry.term(),
+              Math.min(entry.format(), version),
+              entry.clocks(),
+              entry.zone());
+      return replica.apply(index, logged.encode());
     } finally {
       lock.unlock();
     }

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class LostGatewayTest {
   @Test
   void theSupervisorTakesBackWhatAGatewayOfFormat2HadDefinedEarly() {
-    Scene.play(
+    Scene.playAtVersion(
+        4,
         List.of("row"),
         scene -> {
           List<Reservation.Name> names = List.of(Reservation.Kind.USER.of("ann"));

@@ -7,6 +7,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.Replicated;
 import io.isochron.coordinator.history.Archiver;
 import io.isochron.coordinator.history.Pace;
@@ -23,6 +24,7 @@ import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Scheduler;
@@ -145,10 +147,25 @@ final class Scene {
       UnaryOperator<String> zones,
       SupervisorSettings supervision,
       Consumer<Scene> test) {
+    play(Format.CURRENT, engines, zones, supervision, test);
+  }
+
+  static void playAtVersion(int version, List<String> engines, Consumer<Scene> test) {
+    play(version, engines, _ -> "", SUPERVISION, test);
+  }
+
+  private static void play(
+      int version,
+      List<String> engines,
+      UnaryOperator<String> zones,
+      SupervisorSettings supervision,
+      Consumer<Scene> test) {
     SimWorld world = new SimWorld(1);
     world.run(
         Duration.ofHours(1),
-        clock -> test.accept(new Scene(world, (SimProcess) clock, engines, zones, supervision)));
+        clock ->
+            test.accept(
+                new Scene(world, (SimProcess) clock, engines, zones, supervision, version)));
   }
 
   private Scene(
@@ -156,7 +173,8 @@ final class Scene {
       SimProcess gateway,
       List<String> engines,
       UnaryOperator<String> zones,
-      SupervisorSettings supervision) {
+      SupervisorSettings supervision,
+      int version) {
     this.world = world;
     this.zones = zones;
     clock = gateway;
@@ -178,7 +196,8 @@ final class Scene {
     Network leaderEnd = network.attach(leader, "catalog");
     leader.start(
         () -> {
-          MemoryLog.serve("catalog", leaderEnd, leader, new SimDisk(0).mount(), members);
+          MemoryLog.serve(
+              "catalog", leaderEnd, leader, new SimDisk(0).mount(), members, Beacon.NONE, version);
           Supervisor.start(
               supervision,
               CatalogClient.join(leaderEnd, leader, CATALOG, "catalog", null),

@@ -58,8 +58,15 @@ class ErasureTest {
       members.cut(away, THREE);
 
       var purge = new Command.DropTable(1, true, false, "ada", null);
-      List<Command.As> both = List.of(new Command.As("ada", purge), new Command.As("ada", create));
-      run.accept(replaced ? new Command.Together(both, List.of(), null, null) : purge);
+      if (replaced) {
+        var begin = new Command.Open("admin", new Command.Claim(List.of(), null, null, false));
+        long write = catalog.submit(begin, members.deadline()).index();
+        var both = List.of(new Command.As("admin", purge), new Command.As("admin", create));
+        run.accept(new Command.Define(write, 1, both, List.of()));
+        run.accept(new Command.CommitRows(write, List.of(), null));
+      } else {
+        run.accept(purge);
+      }
 
       members.await(
           "only the absent member holds the row",
@@ -68,7 +75,7 @@ class ErasureTest {
       members.await("none holds the row", () -> !holds(members, away));
       members.stopAll(THREE);
       THREE.forEach(members::start);
-      assertThat(members.commit(catalog, 1)).isEqualTo(replaced ? 5 : 4);
+      assertThat(members.commit(catalog, 1)).isEqualTo(4);
     }
   }
 
