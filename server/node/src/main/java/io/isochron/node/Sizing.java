@@ -1,5 +1,7 @@
 package io.isochron.node;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.isochron.catalog.state.Node;
 import io.isochron.config.ClusterConfig;
@@ -77,15 +79,25 @@ public record Sizing(
   public static Sizing of(ClusterConfig config, NodeConfig node) {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     int cores = Runtime.getRuntime().availableProcessors();
-    return of(config, node, system.getTotalMemorySize(), cores, Cores.allowed() > cores);
+    Rights rights =
+        Cores.allowed() > cores
+            ? Rights.LIMITED_TIME
+            : !isLocal(node) && Cores.mayIdleBulkWork() ? Rights.IDLE_CLASS : Rights.ORDINARY;
+    return of(config, node, system.getTotalMemorySize(), cores, rights);
+  }
+
+  /** What the system lets a node do with its cores. */
+  enum Rights {
+    /** It may use only a share of their time. */
+    LIMITED_TIME,
+    ORDINARY,
+    /** It may put threads in the idle class, and take them out again. */
+    IDLE_CLASS
   }
 
   static Sizing of(
-      ClusterConfig config,
-      NodeConfig node,
-      long machineBytes,
-      int machineCores,
-      boolean hasTimeLimit) {
+      ClusterConfig config, NodeConfig node, long machineBytes, int machineCores, Rights rights) {
+    boolean hasTimeLimit = rights == Rights.LIMITED_TIME;
     String host = node.rpc().address().host();
     List<NodeConfig> here =
         config.nodes().stream().filter(other -> other.rpc().address().host().equals(host)).toList();
@@ -118,7 +130,16 @@ public record Sizing(
                 other -> isEngine ? other.toNode().isEngine() : other.role().equals(node.role()))
             .count();
     long portions = hasTimeLimit ? 1 : inMemory ? 4 : isEngine ? 3 : 1;
-    int bulkCores = cores - Math.min(cores - 1, leftToLookups(node, here, cores));
+    boolean idlesBulkWork =
+        !isLocal(node)
+            && !hasTimeLimit
+            && here.size() < CROWD
+            && here.stream().anyMatch(Sizing::answersReads);
+    // Lookups take an idle thread's core at once, so one that was spared would mostly stand unused.
+    int usuallyLeft =
+        idlesBulkWork && rights == Rights.IDLE_CLASS ? 0 : leftToLookups(node, here, cores);
+    int bulkCores =
+        cores - Math.min(cores - 1, requireNonNullElse(node.sparedCores(), usuallyLeft));
     int writeCores =
         Math.clamp(
             Math.min(portions * bulkCores / rivals, heap / HEAP_A_WRITE_THREAD), 1, bulkCores);
@@ -135,10 +156,7 @@ public record Sizing(
         writeCores,
         here.size(),
         !isLocal(node) && answersReads(node),
-        !isLocal(node)
-            && !hasTimeLimit
-            && here.size() < CROWD
-            && here.stream().anyMatch(Sizing::answersReads));
+        idlesBulkWork);
   }
 
   private static boolean isLocal(NodeConfig node) {
@@ -149,11 +167,8 @@ public record Sizing(
     return answersFirst(node) || servesLookups(node);
   }
 
-  /** The same for every node of a machine, unless they are set apart. */
+  /** The same for every node of a machine. */
   private static int leftToLookups(NodeConfig node, List<NodeConfig> here, int cores) {
-    if (node.sparedCores() != null) {
-      return node.sparedCores();
-    }
     boolean servesLookups = here.stream().anyMatch(Sizing::servesLookups);
     if (!servesLookups || (isLocal(node) && cores < FEWEST_TO_SPARE) || here.size() >= CROWD) {
       return 0;
@@ -199,7 +214,17 @@ public record Sizing(
     return List.of(Node.GATEWAY, Node.CATALOG, MEMORY_ENGINE).contains(node.role());
   }
 
-  /** Event loops for rows. Nodes that share a machine take fewer. */
+  /**
+   * Event loops for rows. All of a write passes through a gateway's, and in the idle class each
+   * gets only what is left of the one core that it is on.
+   */
+  int bulkThreads(String role) {
+    return idlesBulkWork && role.equals(Node.GATEWAY)
+        ? Math.clamp(cores / 2, 1, 16)
+        : networkThreads();
+  }
+
+  /** Nodes that share a machine take fewer event loops. */
   int networkThreads() {
     return Math.clamp(cores / Math.min(2 * neighbours, 8), 1, 16);
   }
@@ -218,6 +243,10 @@ public record Sizing(
                 "-XX:ZAllocationSpikeTolerance=1",
                 // A store to the counters' mapped file can wait for the disk, inside a safepoint.
                 "-XX:+PerfDisableSharedMem",
+                // This halves the optimizing compiler's time, and costs the work on rows nothing.
+                "-XX:FreqInlineSize=120",
+                "-XX:InlineSmallCode=1200",
+                "-XX:MaxInlineLevel=8",
                 "-XX:+ExitOnOutOfMemoryError",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",

@@ -113,7 +113,7 @@ public final class Wiring {
         new NettyNetwork(
             file.secrets().credentials(name, config.tls()),
             size.lookupThreads(node.role()),
-            size.networkThreads(),
+            size.bulkThreads(node.role()),
             cores,
             Wiring::halt);
     if (size.idlesBulkWork() && node.role().equals(Node.GATEWAY)) {

@@ -1,5 +1,8 @@
 package io.isochron.node;
 
+import static io.isochron.node.Sizing.Rights.IDLE_CLASS;
+import static io.isochron.node.Sizing.Rights.LIMITED_TIME;
+import static io.isochron.node.Sizing.Rights.ORDINARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.config.ClusterConfig;
@@ -15,9 +18,9 @@ class SizingTest {
   @Test
   void aMemoryNodeKeepsZgcOnlyIfItsHeapHasRoomForIt() {
     NodeConfig node = config.node("memory-1");
-    assertThat(Sizing.of(config, node.withMemoryMb(320), 24 * GIB, 8, false).jvmOptions())
+    assertThat(Sizing.of(config, node.withMemoryMb(320), 24 * GIB, 8, ORDINARY).jvmOptions())
         .contains("-XX:+UseG1GC");
-    assertThat(Sizing.of(config, node.withMemoryMb(500), 24 * GIB, 8, false).jvmOptions())
+    assertThat(Sizing.of(config, node.withMemoryMb(500), 24 * GIB, 8, ORDINARY).jvmOptions())
         .doesNotContain("-XX:+UseG1GC");
   }
 
@@ -25,7 +28,7 @@ class SizingTest {
   void theDefaultClusterFitsASmallMachine() {
     long total = 0;
     for (var node : config.nodes()) {
-      Sizing size = Sizing.of(config, node, 24 * GIB, 2, false);
+      Sizing size = Sizing.of(config, node, 24 * GIB, 2, ORDINARY);
       total += size.heapBytes() + (node.role().equals("memory") ? size.engineBytes() : 0);
       assertThat(size.networkThreads()).isEqualTo(1);
       assertThat(size.lookupThreads(node.role())).isEqualTo(1);
@@ -39,7 +42,7 @@ class SizingTest {
         ClusterConfig.local(
             7000,
             Map.of("catalog", 1, "gateway", 1, "row", 1, "column", 1, "memory", 1, "analytic", 1));
-    Sizing size = Sizing.of(oneEach, oneEach.node("memory-1"), 32 * GIB, 8, false);
+    Sizing size = Sizing.of(oneEach, oneEach.node("memory-1"), 32 * GIB, 8, ORDINARY);
 
     assertThat(size.engineBytes()).isGreaterThan(9 * GIB);
     assertThat(size.heapBytes()).isGreaterThan(2 * GIB);
@@ -48,9 +51,9 @@ class SizingTest {
   @Test
   void everyNodeOfAMachineThatServesLookupsSparesTheSameCores() {
     for (var node : config.nodes()) {
-      assertThat(Sizing.of(config, node, 128 * GIB, 32, false).sparedCores()).isEqualTo(8);
-      assertThat(Sizing.of(config, node, 32 * GIB, 8, false).sparedCores()).isEqualTo(2);
-      assertThat(Sizing.of(config, node, 16 * GIB, 4, false).sparedCores()).isZero();
+      assertThat(Sizing.of(config, node, 128 * GIB, 32, ORDINARY).sparedCores()).isEqualTo(8);
+      assertThat(Sizing.of(config, node, 32 * GIB, 8, ORDINARY).sparedCores()).isEqualTo(2);
+      assertThat(Sizing.of(config, node, 16 * GIB, 4, ORDINARY).sparedCores()).isZero();
     }
   }
 
@@ -58,7 +61,7 @@ class SizingTest {
   void aMachineThatServesNoLookupsSparesNone() {
     ClusterConfig apart =
         ClusterConfig.spread(List.of("a=catalog,gateway,row", "b=column,analytic"), 7000, Map.of());
-    Sizing size = Sizing.of(apart, apart.node("column-1"), 128 * GIB, 32, false);
+    Sizing size = Sizing.of(apart, apart.node("column-1"), 128 * GIB, 32, ORDINARY);
 
     assertThat(size.sparedCores()).isZero();
     assertThat(size.bulkCores()).isEqualTo(32);
@@ -68,16 +71,17 @@ class SizingTest {
   void theSettingOverridesTheMachineButLeavesACore() {
     var node = config.node("row-1");
 
-    assertThat(Sizing.of(config, node.withSparedCores(0), 128 * GIB, 32, false).sparedCores())
+    assertThat(Sizing.of(config, node.withSparedCores(0), 128 * GIB, 32, ORDINARY).sparedCores())
         .isZero();
-    assertThat(Sizing.of(config, node.withSparedCores(9), 16 * GIB, 4, false).bulkCores()).isOne();
+    assertThat(Sizing.of(config, node.withSparedCores(9), 16 * GIB, 4, ORDINARY).bulkCores())
+        .isOne();
   }
 
   @Test
   void underALimitOnProcessorTimeBulkThreadsLeaveSomeOfItAndNoCoreIsSpared() {
     int writeThreads = 0;
     for (var node : config.nodes()) {
-      Sizing size = Sizing.of(config, node, 128 * GIB, 16, true);
+      Sizing size = Sizing.of(config, node, 128 * GIB, 16, LIMITED_TIME);
       assertThat(size.sparedCores()).isZero();
       writeThreads += node.toNode().isEngine() ? size.writeCores() : 0;
     }
@@ -88,12 +92,12 @@ class SizingTest {
   void onARealMachineTheHeapsThatReadsGoThroughNeverGrow() {
     for (String role : List.of("catalog", "gateway", "memory", "row", "column")) {
       ClusterConfig real = ClusterConfig.spread(List.of("db1", "db2", "db3"), 7000, Map.of());
-      Sizing size = Sizing.of(real, real.node(role + "-1"), 24 * GIB, 8, false);
+      Sizing size = Sizing.of(real, real.node(role + "-1"), 24 * GIB, 8, ORDINARY);
 
       assertThat(size.jvmOptions().contains("-Xms" + (size.heapBytes() >> 20) + "m"))
           .as(role)
           .isEqualTo(!role.equals("column"));
-      assertThat(Sizing.of(config, config.node(role + "-1"), 24 * GIB, 8, false).isHeapFixed())
+      assertThat(Sizing.of(config, config.node(role + "-1"), 24 * GIB, 8, ORDINARY).isHeapFixed())
           .isFalse();
     }
   }
@@ -102,18 +106,30 @@ class SizingTest {
   void onARealMachineOfAnySizeBulkWorkGivesWayToReads() {
     ClusterConfig real = ClusterConfig.spread(List.of("db1", "db2", "db3"), 7000, Map.of());
     for (var node : real.nodes()) {
-      assertThat(Sizing.of(real, node, 24 * GIB, 2, false).idlesBulkWork()).isTrue();
-      assertThat(Sizing.of(real, node, 24 * GIB, 6, false).sparedCores()).isOne();
-      assertThat(Sizing.of(real, node, 24 * GIB, 6, true).idlesBulkWork()).isFalse();
+      assertThat(Sizing.of(real, node, 24 * GIB, 2, ORDINARY).idlesBulkWork()).isTrue();
+      assertThat(Sizing.of(real, node, 24 * GIB, 6, ORDINARY).sparedCores()).isOne();
+      assertThat(Sizing.of(real, node, 24 * GIB, 6, LIMITED_TIME).idlesBulkWork()).isFalse();
     }
-    assertThat(Sizing.of(config, config.node("row-1"), 24 * GIB, 6, false).idlesBulkWork())
+    assertThat(Sizing.of(config, config.node("row-1"), 24 * GIB, 6, ORDINARY).idlesBulkWork())
         .isFalse();
+  }
+
+  @Test
+  void whereTheIdleClassIsAllowedBulkWorkMayUseEveryCore() {
+    ClusterConfig real = ClusterConfig.spread(List.of("db1", "db2", "db3"), 7000, Map.of());
+    for (var node : real.nodes()) {
+      assertThat(Sizing.of(real, node, 64 * GIB, 16, IDLE_CLASS).bulkCores()).isEqualTo(16);
+      assertThat(Sizing.of(real, node.withSparedCores(3), 64 * GIB, 16, IDLE_CLASS).sparedCores())
+          .isEqualTo(3);
+    }
+    Sizing gateway = Sizing.of(real, real.node("gateway-1"), 24 * GIB, 6, IDLE_CLASS);
+    assertThat(gateway.bulkThreads("gateway")).isEqualTo(3);
   }
 
   @Test
   void aNodeMayBeGivenItsMemory() {
     assertThat(
-            Sizing.of(config, config.node("column-1").withMemoryMb(700), 24 * GIB, 2, false)
+            Sizing.of(config, config.node("column-1").withMemoryMb(700), 24 * GIB, 2, ORDINARY)
                 .jvmOptions())
         .contains("-Xmx700m");
   }

@@ -144,6 +144,11 @@ public final class Cores {
             });
   }
 
+  /** Whether {@link #idleBulkWork} would succeed. Finding out starts a process. */
+  public static boolean mayIdleBulkWork() {
+    return Linux.IS_RUNNING && IdleClass.isAllowed();
+  }
+
   /**
    * From now on, bulk work has a core only while nothing else wants it. Returns false if the
    * process lacks the right to undo that, without which another program could starve it.

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
@@ -60,9 +61,20 @@ final class IdleClass {
     this.log = log;
   }
 
+  /** Whether {@link #start} would succeed. */
+  static boolean isAllowed() {
+    Optional<StallGuard> guard = guard();
+    guard.ifPresent(StallGuard::close);
+    return guard.isPresent();
+  }
+
+  private static Optional<StallGuard> guard() {
+    return OwnThreads.mayLeaveIdleClass() ? StallGuard.start() : Optional.empty();
+  }
+
   /** Returns false, with nothing changed, if the process could not take a thread out again. */
   static boolean start(BitSet cores, BiPredicate<Integer, String> isBulk, Consumer<String> log) {
-    StallGuard guard = OwnThreads.mayLeaveIdleClass() ? StallGuard.start().orElse(null) : null;
+    StallGuard guard = guard().orElse(null);
     if (guard == null) {
       return false;
     }
