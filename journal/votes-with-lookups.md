@@ -26,6 +26,10 @@ Then in one cluster, in turn, four windows of 2.5 s each:
 | One loop, looks at gateways | 136 to 146 | 0.8 to 1.7 | 5.4 to 20 |
 | Two loops, looks at gateways | 175 to 178 | 1.0 to 13 | 7.0 to 106 |
 
+On the full benchmark and a calm host, 1a186964 gained far less: 261 to 278 µs against 282 to 302, with 4.0 packets against 4.4, and flat out 74,000 to 81,000 against 81,000 to 84,000.
+Round trips are shorter there, so fewer reads share a look, and the gateways had taken over the leader's work. We suspect too that they stayed on two loops, since any one busy span kept the second.
+Loops are now given up by the mean of a second. That was not timed.
+
 ## The design
 
 A look is an ordinary call, `catalog.look`, made at the end of the loop's turn on the link that has a lookup waiting. It shares that write, TLS record and wake-up, and so does its reply.

@@ -14,12 +14,19 @@ final class LoopDemand {
   /** A loop that works for more of its time than this keeps its reads waiting for each other. */
   private static final double FULL = 0.8;
 
-  private static final long CALM_NANOS = Duration.ofSeconds(1).toNanos();
+  /** So much work, spread over several, leaves a single loop a tenth short of full. */
+  private static final double FITS_ONE = 0.9;
+
+  private static final long LEAST_CALM_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MOST_CALM_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final IntToLongFunction workedNanos;
   private final long[] worked;
   private long measuredAt;
-  private long neededAt;
+  private long since;
+  private double workedSince;
+  private long calmNanos = LEAST_CALM_NANOS;
+  private boolean hasShrunk;
   private int loops = 1;
 
   /** {@code workedNanos} gives the processor time that a loop has used so far. */
@@ -27,28 +34,37 @@ final class LoopDemand {
     this.workedNanos = workedNanos;
     worked = new long[most];
     measuredAt = now;
-    neededAt = now;
+    since = now;
   }
 
   int loopsAt(long now) {
     double busiest = 0;
-    double all = 0;
     for (int i = 0; i < worked.length; i++) {
       long nanos = workedNanos.applyAsLong(i);
       double share = (double) (nanos - worked[i]) / (now - measuredAt);
+      workedSince += nanos - worked[i];
       worked[i] = nanos;
       busiest = Math.max(busiest, share);
-      all += share;
     }
     measuredAt = now;
     if (busiest > FULL) {
-      loops = Math.min(worked.length, loops + 1);
-      neededAt = now;
-    } else if (all > FULL * (loops - 1)) {
-      neededAt = now;
-    } else if (now - neededAt > CALM_NANOS) {
-      loops = Math.max(1, (int) Math.ceil(all / FULL));
+      // Loops that were missed so soon are kept longer the next time.
+      boolean wereMissed = hasShrunk && now - since < LEAST_CALM_NANOS;
+      calmNanos = wereMissed ? Math.min(2 * calmNanos, MOST_CALM_NANOS) : calmNanos;
+      hasShrunk = false;
+      use(Math.min(worked.length, loops + 1), now);
+    } else if (now - since > calmNanos) {
+      int enough = (int) Math.ceil(workedSince / (now - since) / FITS_ONE);
+      calmNanos = hasShrunk ? LEAST_CALM_NANOS : calmNanos;
+      hasShrunk = enough < loops;
+      use(Math.clamp(enough, 1, loops), now);
     }
     return loops;
+  }
+
+  private void use(int count, long now) {
+    loops = count;
+    since = now;
+    workedSince = 0;
   }
 }

@@ -42,6 +42,23 @@ class LookupLoopsTest {
     assertThat(loopsAfter(20, 0.1, 0.1, 0.1)).isEqualTo(1);
   }
 
+  @Test
+  void aLoadThatIsCheaperOnOneLoopGoesBackToOneAfterABurst() {
+    assertThat(loopsAfter(1, 0.9)).isEqualTo(2);
+    assertThat(loopsAfter(21, 0.43, 0.43)).isEqualTo(1);
+  }
+
+  @Test
+  void aLoadThatProvesTooMuchForOneLoopIsSeldomTriedThere() {
+    int loops = 1;
+    int tries = 0;
+    for (int span = 0; span < 2400; span++) {
+      tries += loops == 1 ? 1 : 0;
+      loops = loops == 1 ? loopsAfter(1, 0.85) : loopsAfter(1, 0.43, 0.43);
+    }
+    assertThat(tries).isBetween(2, 8);
+  }
+
   private static Collection<Long> spread(List<LookupLoops.Seat> seats) {
     return seats.stream().collect(groupingBy(LookupLoops.Seat::loop, counting())).values();
   }
