@@ -128,6 +128,7 @@ public final class Replica {
     return outcome;
   }
 
+  @SuppressWarnings("ReferenceEquality") // A state must share its parts with the one before.
   private Outcome applyResult(long term, Event event, Entry entry, Result result) {
     if (entry.zone() instanceof SecondZone.Missed(long verdict)) {
       publisher.skip(event.index());
@@ -137,7 +138,9 @@ public final class Replica {
       return Outcome.ofVoidEntry(state());
     }
     Decision own = foreseen.get(result.place().serial());
-    return own != null && own.result().place().equals(result.place())
+    return own != null
+            && own.result().place().equals(result.place())
+            && own.before().state() == state()
         ? accept(event, own.result(), own.effect())
         : accept(event, result, result.effectOn(state()));
   }

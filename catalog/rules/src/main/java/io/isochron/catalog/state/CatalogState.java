@@ -293,11 +293,11 @@ public record CatalogState(
         && site.takesWrites() == other.site.takesWrites()
         && recoveries == other.recoveries
         && lastFence == other.lastFence
-        && tableIds == other.tableIds
+        && MapChanges.areNone(tableIds, other.tableIds)
         && formerViews == other.formerViews
-        && tags == other.tags
-        && views == other.views
-        && types == other.types
+        && MapChanges.areNone(tags, other.tags)
+        && MapChanges.areNone(views, other.views)
+        && MapChanges.areNone(types, other.types)
         && sequences.byName().equals(other.sequences.byName())
         && (tables == other.tables || differOnlyInLocksAndShards(tables, other.tables));
   }

@@ -67,6 +67,13 @@ public final class MapChanges {
     }
   }
 
+  /** Whether two maps have the very same values, though one may be a copy of the other. */
+  public static <K extends Comparable<K>, V> boolean areNone(Map<K, V> before, Map<K, V> after) {
+    boolean[] none = {true};
+    visit(before, after, (_, _, _) -> none[0] = false);
+    return none[0];
+  }
+
   /** The map itself, if it is already a persistent tree in its keys' own order. */
   public static <K extends Comparable<K>, V> TreePMap<K, V> tree(Map<K, V> map) {
     return isTree(map) ? (TreePMap<K, V>) map : TreePMap.from(map);
