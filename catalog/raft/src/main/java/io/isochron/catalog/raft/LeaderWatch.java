@@ -157,7 +157,8 @@ final class LeaderWatch {
   private synchronized void answered(Leader leader, Pulse pulse, long silentSince) {
     long now = System.nanoTime();
     asked.remove(leader.name);
-    silences.ended(Math.min(now - silentSince, LONGEST_SILENCE.toNanos()), now);
+    silences.ended(
+        Math.min(now - silentSince, LONGEST_SILENCE.toNanos()), !leader.equals(followed), now);
     if (leader.equals(followed) && pulse.leads()) {
       hear(now);
     }

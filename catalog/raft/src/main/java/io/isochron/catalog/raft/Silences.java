@@ -13,7 +13,7 @@ final class Silences {
 
   private static final long HALF_LIFE = Duration.ofSeconds(5).toNanos();
 
-  /** That of a silence which outlasted the patience, and so may have cost an election. */
+  /** That of a silence which has cost an election. */
   private static final long FALSE_ALARMS_HALF_LIFE = Duration.ofMinutes(1).toNanos();
 
   private record Fading(long length, long endedAt, long halfLife) {
@@ -35,8 +35,8 @@ final class Silences {
     falseAlarm = new Fading(0, now, FALSE_ALARMS_HALF_LIFE);
   }
 
-  void ended(long length, long now) {
-    if (length > patience(now)) {
+  void ended(long length, boolean wasDeposed, long now) {
+    if (wasDeposed) {
       falseAlarm = falseAlarm.orLonger(length, now);
     }
     usual = usual.orLonger(length, now);

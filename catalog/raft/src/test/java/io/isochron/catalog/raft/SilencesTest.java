@@ -16,8 +16,9 @@ class SilencesTest {
 
     int alarms = 0;
     for (long now = MINUTE; now < 2 * MINUTE; now += MINUTE / 6) {
-      alarms += 250 * MILLI > silences.patience(now) ? 1 : 0;
-      silences.ended(250 * MILLI, now);
+      boolean isMissed = 250 * MILLI > silences.patience(now);
+      alarms += isMissed ? 1 : 0;
+      silences.ended(250 * MILLI, isMissed, now);
     }
 
     assertThat(alarms).isOne();
