@@ -3,6 +3,7 @@ package io.isochron.catalog;
 import io.isochron.catalog.state.Node;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** How much each node holds, as a plan for placing copies unfolds. Not thread-safe. */
 public final class Loads {
@@ -21,10 +22,21 @@ public final class Loads {
   }
 
   private final Weights weights;
+  private final @Nullable Loads base;
   private final Map<String, Load> byNode = new HashMap<>();
 
   public Loads(Weights weights) {
+    this(weights, null);
+  }
+
+  private Loads(Weights weights, @Nullable Loads base) {
     this.weights = weights;
+    this.base = base;
+  }
+
+  /** Loads that begin as these, and whose changes leave these alone. */
+  public Loads draft() {
+    return new Loads(weights, this);
   }
 
   public void add(Node node, int table) {
@@ -50,10 +62,11 @@ public final class Loads {
   }
 
   public int copies(Node node, int table) {
-    return of(node).copiesByTable.getOrDefault(table, 0);
+    return of(node).copiesByTable.getOrDefault(table, 0)
+        + (base == null ? 0 : base.copies(node, table));
   }
 
   public long bytes(Node node) {
-    return of(node).bytes;
+    return of(node).bytes + (base == null ? 0 : base.bytes(node));
   }
 }

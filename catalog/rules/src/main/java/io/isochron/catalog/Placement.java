@@ -87,8 +87,8 @@ public final class Placement {
     return !node.leaving() && !excluded.contains(node.name());
   }
 
-  public boolean isExcluded(Node node) {
-    return excluded.contains(node.name());
+  public boolean isExcluded(String node) {
+    return excluded.contains(node);
   }
 
   /** The nodes of an engine that may get copies. */
@@ -214,7 +214,7 @@ public final class Placement {
     void keepSpares() {
       for (Node node : latestFirst) {
         boolean irreplaceable = usable(node.role()).isEmpty() && chosenIn(node.role()) == 0;
-        if (irreplaceable && !isExcluded(node)) {
+        if (irreplaceable && !isExcluded(node.name())) {
           chosen.add(node);
         }
       }
@@ -256,7 +256,7 @@ public final class Placement {
         boolean findsNoRoom = usable(node.role()).size() > chosenIn(node.role());
         if (lacking(node.role()) > 0
             && !chosen.contains(node)
-            && (isExcluded(node) || findsNoRoom)) {
+            && (isExcluded(node.name()) || findsNoRoom)) {
           chosen.add(node);
         }
       }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,27 +26,35 @@ final class Absences {
   private static final Logger LOG = LoggerFactory.getLogger(Absences.class);
 
   private final SupervisorSettings.Healing settings;
-  private final Watch watch;
+  private final Health health;
   private final Set<String> lost = new TreeSet<>();
 
-  Absences(SupervisorSettings.Healing settings, Watch watch) {
+  /** By engine. A new survey is taken whenever a node comes or goes. */
+  private final Map<String, Duration> patience = new HashMap<>();
+
+  private @Nullable SizeSurvey weighed;
+
+  Absences(SupervisorSettings.Healing settings, Health health) {
     this.settings = settings;
-    this.watch = watch;
+    this.health = health;
   }
 
   /** A node stays lost until it answers, though the work that is left of healing it shrinks. */
   Set<String> lost(CatalogState state, SizeSurvey sizes) {
     List<Node> overdue =
         state.nodes().values().stream()
-            .filter(node -> node.isEngine() && watch.hasBeenAwayFor(node, settings.earliest()))
+            .filter(node -> node.isEngine() && health.hasBeenAwayFor(node, settings.earliest()))
             .toList();
     lost.retainAll(overdue.stream().map(Node::name).collect(Collectors.toSet()));
-    Map<String, Duration> patience = new HashMap<>();
+    if (!sizes.equals(weighed)) {
+      weighed = sizes;
+      patience.clear();
+    }
     for (Node node : overdue) {
       if (!lost.contains(node.name())) {
         Duration wait =
             patience.computeIfAbsent(node.role(), engine -> patience(engine, state, sizes));
-        if (watch.hasBeenAwayFor(node, wait)) {
+        if (health.hasBeenAwayFor(node, wait)) {
           lost.add(node.name());
           LOG.warn(
               "{} has been away for {} s, so its copies are made again where there is room",

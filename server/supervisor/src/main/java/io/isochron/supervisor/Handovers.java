@@ -1,5 +1,7 @@
 package io.isochron.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
@@ -14,7 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Tells one {@link Plan}, from the nodes' reports, how far the new copies have got. */
+/** Tells one round of a {@link Plan}, from the nodes' reports, how far the new copies have got. */
 final class Handovers implements Plan.Copies {
   /**
    * How things stood when a shard was first seen with these holders, some of them to spare.
@@ -32,7 +34,7 @@ final class Handovers implements Plan.Copies {
   private final Map<CopyId, Mark> earlier;
   private final Map<CopyId, Mark> marks = new HashMap<>();
 
-  /** Takes the {@link #marks} of the plan before. */
+  /** Takes the {@link #marks} of the round before. */
   Handovers(CatalogState state, Watch watch, Map<CopyId, Mark> earlier) {
     this.state = state;
     this.watch = watch;
@@ -45,15 +47,19 @@ final class Handovers implements Plan.Copies {
   }
 
   @Override
-  public boolean isBuilt(Table table, int shard, Node holder) {
-    HealthCalls.CopyReport copy = watch.serving(holder, new CopyId(table.id(), shard));
-    return copy != null && copy.isWhole(table.shards().get(shard));
+  public boolean isBuilt(CopyId id, Node holder) {
+    HealthCalls.CopyReport copy = watch.applying(holder, id);
+    return copy != null && copy.applied() >= table(id).shards().get(id.shard()).released();
+  }
+
+  private Table table(CopyId id) {
+    return requireNonNull(state.tables().get(id.table()));
   }
 
   @Override
-  public boolean canStandAlone(Table table, int number, List<Node> staying) {
-    Shard shard = table.shards().get(number);
-    CopyId id = new CopyId(table.id(), number);
+  public boolean canStandAlone(CopyId id, List<Node> staying) {
+    Table table = table(id);
+    Shard shard = table.shards().get(id.shard());
     Mark mark = earlier.get(id);
     if (mark == null || !mark.holders.equals(shard.holders())) {
       mark = new Mark(shard.holders(), shard.lastChange(), state.index());

@@ -1,6 +1,9 @@
 package io.isochron.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.Command;
+import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.Loads;
 import io.isochron.catalog.Placement;
 import io.isochron.catalog.state.Node;
@@ -8,248 +11,333 @@ import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.capacity.Room;
 import io.isochron.coordinator.capacity.SizeSurvey;
 import io.isochron.engine.CopyId;
+import io.isochron.supervisor.Layout.Spot;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The next step for every shard. A new copy is registered first, which keeps the stages it will
- * need; an old one is let go only once all that stay can stand without it.
+ * The next steps for the shards that need any, for as long as the nodes and their sizes stay as
+ * they are. A new copy is registered first, which keeps the stages it will need; an old one is let
+ * go only once all that stay can stand without it.
  *
- * <p>A copy goes only where there is room for it. One that is missing comes at the pace of healing,
- * and one that only moves at a slower one.
+ * <p>Shards wait in queues: those that are being written first, and then those with the fewest
+ * copies left. A copy goes only where there is room for it. One that is missing comes at the pace
+ * of healing, and one that only moves at a slower one.
  */
 final class Plan {
-  private static final int MOVES_AN_ENTRY = 1024;
+  /** Of each kind, in one round. */
+  static final int MOST_MOVES = 1024;
+
+  /** A queue's turn ends once so many of its shards have found their receivers busy. */
+  private static final int MOST_HELD = 128;
 
   /** How far the copies have got. */
   interface Copies {
     /** Whether a holder has its copy, or has yet to build it. */
-    boolean isBuilt(Table table, int shard, Node holder);
+    boolean isBuilt(CopyId id, Node holder);
 
     /** Whether a shard's other holders may be let go. */
-    boolean canStandAlone(Table table, int shard, List<Node> staying);
+    boolean canStandAlone(CopyId id, List<Node> staying);
   }
 
   record Paces(MoveRateLimit moving, MoveRateLimit healing) {}
 
-  /** A shard as it is placed now. */
-  private record Placed(Table table, int shard, List<Node> holders) {
-    CopyId id() {
-      return new CopyId(table.id(), shard);
-    }
-
-    List<String> names() {
-      return table.shards().get(shard).holders();
-    }
-
-    long holdersUp() {
-      return holders.stream().filter(Node::up).count();
-    }
+  private enum Outcome {
+    /** Nothing can be done until the nodes, their room or the shard change. */
+    AT_REST,
+    HANDING_OVER,
+    BEGUN,
+    HELD
   }
 
-  private final Placement placement;
+  private final Layout layout;
+  private final Placement usual;
   private final SizeSurvey sizes;
-  private final Room room;
   private final Paces paces;
-  private final Copies copies;
-  private final Loads loads;
-  private final Set<String> toBalance = new LinkedHashSet<>();
-  private final List<Placed> shards = new ArrayList<>();
-  private final List<Command.Move> moves = new ArrayList<>();
-  private final List<Balance.Settled> settled = new ArrayList<>();
-  private final Map<CopyId, List<Node>> keepers = new HashMap<>();
-  private boolean waiting;
+  private final Map<CopyId, Set<String>> replaced;
 
+  /** By {@link #rank}. A shard stays in its queue until the catalog shows its move. */
+  private final Map<Integer, SequencedSet<Spot>> lacking = new TreeMap<>();
+
+  private final SequencedSet<Spot> handing = new LinkedHashSet<>();
+  private final Set<Spot> building = new LinkedHashSet<>();
+  private boolean isBalanceDue = true;
+
+  /**
+   * @param room in which no copy is counted yet
+   * @param replaced for each shard, its holders that are or were lost while their copy is being
+   *     made anew; it is kept up to date for the next plan
+   */
   Plan(
-      Collection<Table> tables,
-      Placement placement,
+      Layout.Placements placements,
       SizeSurvey sizes,
       Room room,
       Paces paces,
-      Copies copies) {
-    this.placement = placement;
+      Map<CopyId, Set<String>> replaced) {
+    layout = new Layout(placements, sizes, room);
+    usual = placements.usual();
     this.sizes = sizes;
-    this.room = room;
     this.paces = paces;
-    this.copies = copies;
-    loads = new Loads(sizes);
-    tables.forEach(table -> toBalance.addAll(table.copies()));
-    paces.moving.recount();
-    paces.healing.recount();
-    for (Table table : tables) {
-      for (int shard = 0; shard < table.shardCount(); shard++) {
-        shards.add(new Placed(table, shard, placement.nodes(table.shards().get(shard).holders())));
-        count(shards.getLast());
-      }
-    }
+    this.replaced = replaced;
   }
 
-  private void count(Placed shard) {
-    int table = shard.table.id();
-    List<Node> kept = placement.kept(shard.table.copies(), shard.names());
-    keepers.put(shard.id(), kept);
-    kept.forEach(node -> loads.add(node, table));
-    Node newest = shard.holders.getLast();
-    if (kept.size() < shard.holders.size() && kept.contains(newest)) {
-      paces.moving.countUnderWay(newest, loads.weight(table, newest.role()));
+  /** The moves to make now. */
+  List<Command.Move> next(Map<Integer, Table> tables, Copies copies, boolean mayBalance) {
+    layout.follow(tables, this::requeue);
+    if (isIdle() && !(mayBalance && isBalanceDue)) {
+      return List.of();
     }
-    for (Node holder : shard.holders) {
-      if (holder.up() && !copies.isBuilt(shard.table, shard.shard, holder)) {
-        paces.healing.countUnderWay(holder, sizes.bytes(shard.id(), holder.role()));
-      }
+    Round round = new Round(copies);
+    round.countUnderWay();
+    round.handOver();
+    lacking.values().forEach(round::heal);
+    if (mayBalance && isBalanceDue && !round.isHealing) {
+      round.balance(tables.values());
     }
-  }
-
-  /**
-   * Plans for the shards that lack a holder or have one to spare, those with the fewest left first.
-   *
-   * @param replaced what the plan before returned
-   * @return for each shard, its holders that are or were lost while their copy is being made anew
-   */
-  Map<CopyId, Set<String>> heal(Map<CopyId, Set<String>> replaced) {
-    Map<CopyId, Set<String>> stillReplaced = new HashMap<>();
-    if (shards.stream().anyMatch(shard -> shard.holdersUp() < shard.holders.size())) {
-      shards.sort(Comparator.comparingLong(Placed::holdersUp));
-    }
-    for (Placed shard : shards) {
-      Set<String> gone = new HashSet<>(replaced.getOrDefault(shard.id(), Set.of()));
-      gone.retainAll(shard.names());
-      shard.holders.stream().filter(placement::isExcluded).forEach(it -> gone.add(it.name()));
-      if (moves.size() >= MOVES_AN_ENTRY || !step(shard, gone)) {
-        if (!gone.isEmpty()) {
-          stillReplaced.put(shard.id(), gone);
-        }
-      }
-    }
-    return stillReplaced;
-  }
-
-  /** Then plans the moves that even the nodes out. */
-  void balance() {
-    toBalance.stream()
-        .flatMap(engine -> placement.usable(engine).stream())
-        .filter(room::isOverfull)
-        .forEach(
-            node ->
-                room.releaseUnless(node, id -> keepers.getOrDefault(id, List.of()).contains(node)));
-    for (String engine : toBalance) {
-      waiting |=
-          placement.usable(engine).stream().anyMatch(it -> it.up() && !paces.moving.hasRoom(it));
-      moves.addAll(
-          new Balance(engine, placement, loads, room, paces.moving)
-              .plan(settled, MOVES_AN_ENTRY - moves.size()));
-    }
-  }
-
-  List<Command.Move> moves() {
-    return moves;
+    return round.moves;
   }
 
   /** Whether nothing will be due until the nodes, the tables or their sizes change. */
   boolean isFinal() {
-    return moves.isEmpty() && !waiting;
+    return isIdle() && !isBalanceDue;
   }
 
-  /** Returns whether the shard has just the holders that it should, all of them up. */
-  private boolean step(Placed shard, Set<String> replaced) {
-    List<String> present = shard.names();
-    List<String> wanted = wanted(shard, present, loads, node -> mayTake(node, shard));
-    if (wanted.equals(present)) {
-      boolean isSettled = shard.holdersUp() == present.size();
-      if (isSettled) {
-        settled.add(new Balance.Settled(shard.table, shard.shard));
+  private boolean isIdle() {
+    return handing.isEmpty() && lacking.values().stream().allMatch(Set::isEmpty);
+  }
+
+  private void requeue(@Nullable Spot old, @Nullable Spot now) {
+    isBalanceDue = true;
+    if (old != null) {
+      queueOf(old).remove(old);
+      handing.remove(old);
+      building.remove(old);
+    }
+    if (now != null) {
+      building.add(now);
+      if (!now.verdict.isComplete()) {
+        queueOf(now).add(now);
       }
-      return isSettled;
     }
-    waiting = true;
-    List<Node> added =
-        placement.nodes(wanted.stream().filter(name -> !present.contains(name)).toList());
-    if (added.isEmpty()) {
-      if (!keepsThoseThatReturned(shard, replaced)) {
-        handOver(shard, wanted);
+    Spot spot = now == null ? requireNonNull(old) : now;
+    if (now == null || now.verdict.isComplete() && now.holdersUp() == now.holders.size()) {
+      replaced.remove(spot.id());
+    }
+  }
+
+  private SequencedSet<Spot> queueOf(Spot spot) {
+    return spot.verdict.lacks()
+        ? lacking.computeIfAbsent(rank(spot), _ -> new LinkedHashSet<>())
+        : handing;
+  }
+
+  /** A shard that is down to one copy cannot wait, written or not. */
+  private static int rank(Spot spot) {
+    int up = spot.holdersUp();
+    return up < FailureDomains.NEEDED ? up : spot.isPressing ? FailureDomains.NEEDED : 1 + up;
+  }
+
+  /** What it decides counts only here, until the catalog shows it. */
+  private final class Round {
+    final List<Command.Move> moves = new ArrayList<>();
+    private final Copies copies;
+    private final Loads loads = layout.loads.draft();
+    private final Room room = layout.room.copy();
+
+    /** Until it is known which copy stays, an engine's loads are not known either. */
+    private final Set<String> undecidedEngines = new HashSet<>();
+
+    private int begun;
+    boolean isHealing;
+
+    Round(Copies copies) {
+      this.copies = copies;
+    }
+
+    void countUnderWay() {
+      paces.moving.recount();
+      paces.healing.recount();
+      building.removeIf(spot -> !countUnderWay(spot));
+    }
+
+    private boolean countUnderWay(Spot spot) {
+      List<Node> kept = spot.verdict.kept();
+      Node newest = spot.holders.getLast();
+      boolean isUnderWay = kept.size() < spot.holders.size() && kept.contains(newest);
+      if (isUnderWay) {
+        paces.moving.countUnderWay(newest, loads.weight(spot.table.id(), newest.role()));
       }
-      return false;
+      for (Node holder : spot.holders) {
+        if (holder.up() && !copies.isBuilt(spot.id(), holder)) {
+          paces.healing.countUnderWay(holder, sizes.bytes(spot.id(), holder.role()));
+          isUnderWay = true;
+        }
+      }
+      return isUnderWay;
     }
-    added.forEach(node -> room.take(node, shard.id()));
-    if (onlyMoves(shard.holders, wanted)
-        ? begins(added, paces.moving, node -> loads.weight(shard.table.id(), node.role()))
-        : begins(added, paces.healing, node -> sizes.bytes(shard.id(), node.role()))) {
-      move(shard, Stream.concat(present.stream(), added.stream().map(Node::name)).toList());
+
+    void handOver() {
+      for (Spot spot : List.copyOf(handing)) {
+        if (moves.size() < MOST_MOVES && step(spot) == Outcome.AT_REST) {
+          handing.remove(spot);
+        }
+      }
     }
-    return false;
-  }
 
-  private List<String> wanted(
-      Placed shard, List<String> present, Loads counted, Predicate<Node> mayTake) {
-    return placement.wanted(shard.table, present, counted, mayTake);
-  }
-
-  /** An operator who removes a node has chosen to have the others serve from disk if they must. */
-  private boolean mayTake(Node node, Placed shard) {
-    return room.fits(node, shard.id())
-        || room.fitsOnDisk(node, shard.id())
-            && shard.holders.stream().anyMatch(it -> it.leaving() && it.role().equals(node.role()))
-            && placement.usable(node.role()).stream()
-                .noneMatch(it -> !shard.holders.contains(it) && room.fits(it, shard.id()));
-  }
-
-  /** A lost node that comes back keeps its copy if that is current before the new one is. */
-  private boolean keepsThoseThatReturned(Placed shard, Set<String> replaced) {
-    List<String> returned =
-        shard.holders.stream()
-            .filter(node -> replaced.contains(node.name()) && node.up() && placement.isUsable(node))
-            .map(Node::name)
-            .toList();
-    if (returned.isEmpty()) {
-      return false;
+    /** One that is held goes to the back, so that a busy node keeps no other waiting. */
+    void heal(SequencedSet<Spot> queue) {
+      List<Spot> again = new ArrayList<>();
+      int held = 0;
+      while (!queue.isEmpty() && held < MOST_HELD && begun < MOST_MOVES) {
+        Spot spot = queue.removeFirst();
+        switch (step(spot)) {
+          case AT_REST -> {}
+          case HANDING_OVER -> handing.add(spot);
+          case BEGUN -> again.add(spot);
+          case HELD -> {
+            again.add(spot);
+            held++;
+          }
+        }
+      }
+      queue.addAll(again);
     }
-    // Until it is known which copy stays, their engine's loads are not known either.
-    placement.nodes(returned).forEach(node -> toBalance.remove(node.role()));
-    List<String> returnedLast =
-        shard.holders.stream()
-            .sorted(
-                Comparator.<Node, Boolean>comparing(node -> returned.contains(node.name()))
-                    .thenComparing(node -> copies.isBuilt(shard.table, shard.shard, node)))
-            .map(Node::name)
-            .toList();
-    List<String> staying = wanted(shard, returnedLast, new Loads(sizes), _ -> false);
-    return staying.size() < returnedLast.size() && handOver(shard, staying);
-  }
 
-  private boolean handOver(Placed shard, List<String> staying) {
-    boolean isReady = copies.canStandAlone(shard.table, shard.shard, placement.nodes(staying));
-    if (isReady) {
-      move(shard, staying);
+    /** Plans the moves that even the nodes out. */
+    void balance(Collection<Table> tables) {
+      Set<String> engines = new LinkedHashSet<>();
+      tables.forEach(table -> engines.addAll(table.copies()));
+      engines.removeAll(undecidedEngines);
+      engines.stream()
+          .flatMap(engine -> usual.usable(engine).stream())
+          .filter(room::isOverfull)
+          .forEach(node -> room.releaseUnless(node, id -> layout.keeps(node, id)));
+      List<Balance.Settled> settled = new ArrayList<>();
+      layout
+          .spots()
+          .filter(spot -> spot.holdersUp() == spot.holders.size() && !handing.contains(spot))
+          .filter(spot -> !queueOf(spot).contains(spot))
+          .forEach(spot -> settled.add(new Balance.Settled(spot.table, spot.shard)));
+      int most = moves.size() + MOST_MOVES - begun;
+      boolean isWaiting = !undecidedEngines.isEmpty();
+      for (String engine : engines) {
+        isWaiting |=
+            usual.usable(engine).stream().anyMatch(it -> it.up() && !paces.moving.hasRoom(it));
+        moves.addAll(
+            new Balance(engine, usual, loads, room, paces.moving)
+                .plan(settled, most - moves.size()));
+      }
+      isBalanceDue = isWaiting || !moves.isEmpty();
     }
-    return isReady;
-  }
 
-  private void move(Placed shard, List<String> holders) {
-    moves.add(new Command.Move(shard.table.id(), shard.shard, shard.names(), holders));
-  }
-
-  /** Whether each new holder only takes the place of one that still serves. */
-  private static boolean onlyMoves(List<Node> holders, List<String> wanted) {
-    return wanted.size() <= holders.size()
-        && holders.stream().allMatch(node -> node.up() || wanted.contains(node.name()));
-  }
-
-  private static boolean begins(
-      List<Node> receivers, MoveRateLimit pace, ToLongFunction<Node> bytes) {
-    boolean isDue = receivers.stream().allMatch(pace::hasRoom);
-    if (isDue) {
-      receivers.forEach(node -> pace.begin(node, bytes.applyAsLong(node)));
+    private Outcome step(Spot spot) {
+      List<String> present = spot.names();
+      Set<String> gone = noteReplaced(spot);
+      List<String> wanted =
+          spot.placement.wanted(spot.table, present, loads, node -> mayTake(node, spot));
+      if (wanted.equals(present)) {
+        return Outcome.AT_REST;
+      }
+      List<Node> added =
+          usual.nodes(wanted.stream().filter(name -> !present.contains(name)).toList());
+      if (added.isEmpty()) {
+        if (!keepsThoseThatReturned(spot, gone)) {
+          handOver(spot, wanted);
+        }
+        return Outcome.HANDING_OVER;
+      }
+      added.forEach(node -> room.take(node, spot.id()));
+      boolean onlyMoves = onlyMoves(spot, wanted);
+      MoveRateLimit pace = onlyMoves ? paces.moving : paces.healing;
+      boolean mayBorrow = spot.isPressing && !onlyMoves;
+      isHealing |= !onlyMoves && added.stream().allMatch(Node::up);
+      if (!added.stream().allMatch(node -> pace.hasRoom(node, mayBorrow))) {
+        return Outcome.HELD;
+      }
+      for (Node node : added) {
+        pace.begin(
+            node,
+            onlyMoves
+                ? loads.weight(spot.table.id(), node.role())
+                : sizes.bytes(spot.id(), node.role()));
+      }
+      move(spot, Stream.concat(present.stream(), added.stream().map(Node::name)).toList());
+      begun++;
+      return Outcome.BEGUN;
     }
-    return isDue;
+
+    private Set<String> noteReplaced(Spot spot) {
+      Set<String> gone = new HashSet<>(replaced.getOrDefault(spot.id(), Set.of()));
+      gone.retainAll(spot.names());
+      spot.names().stream().filter(spot.placement::isExcluded).forEach(gone::add);
+      replaced.compute(spot.id(), (_, _) -> gone.isEmpty() ? null : gone);
+      return gone;
+    }
+
+    /**
+     * An operator who removes a node has chosen to have the others serve from disk if they must.
+     */
+    private boolean mayTake(Node node, Spot spot) {
+      return room.fits(node, spot.id())
+          || room.fitsOnDisk(node, spot.id())
+              && spot.holders.stream().anyMatch(it -> it.leaving() && it.role().equals(node.role()))
+              && spot.placement.usable(node.role()).stream()
+                  .noneMatch(it -> !spot.holders.contains(it) && room.fits(it, spot.id()));
+    }
+
+    /** A lost node that comes back keeps its copy if that is current before the new one is. */
+    private boolean keepsThoseThatReturned(Spot spot, Set<String> gone) {
+      List<Node> returned =
+          spot.holders.stream()
+              .filter(
+                  node -> gone.contains(node.name()) && node.up() && spot.placement.isUsable(node))
+              .toList();
+      if (returned.isEmpty()) {
+        return false;
+      }
+      returned.forEach(node -> undecidedEngines.add(node.role()));
+      List<String> returnedLast =
+          spot.holders.stream()
+              .sorted(
+                  Comparator.<Node, Boolean>comparing(returned::contains)
+                      .thenComparing(node -> copies.isBuilt(spot.id(), node)))
+              .map(Node::name)
+              .toList();
+      List<String> staying =
+          spot.placement.wanted(spot.table, returnedLast, new Loads(sizes), _ -> false);
+      return staying.size() < returnedLast.size() && handOver(spot, staying);
+    }
+
+    private boolean handOver(Spot spot, List<String> staying) {
+      boolean isReady = copies.canStandAlone(spot.id(), usual.nodes(staying));
+      if (isReady) {
+        move(spot, staying);
+      }
+      return isReady;
+    }
+
+    private void move(Spot spot, List<String> holders) {
+      moves.add(new Command.Move(spot.table.id(), spot.shard, spot.names(), holders));
+    }
+  }
+
+  /** Whether each new holder only takes the place of one that still serves well. */
+  private static boolean onlyMoves(Spot spot, List<String> wanted) {
+    return wanted.size() <= spot.holders.size()
+        && spot.holders.stream()
+            .allMatch(
+                node ->
+                    node.up() && !spot.placement.isExcluded(node.name())
+                        || wanted.contains(node.name()));
   }
 }

@@ -99,9 +99,10 @@ final class Releases {
     Map<String, Long> byDomain = new HashMap<>();
     long slowest = Long.MAX_VALUE;
     for (Node holder : Peers.holders(state, id)) {
-      HealthCalls.CopyReport copy = watch.serving(holder, id);
+      HealthCalls.CopyReport copy = watch.applying(holder, id);
       long durable = copy == null ? 0 : copy.durable();
-      if (holder.durable()) {
+      // A copy that has yet to fetch its history is waited for, and is not counted on.
+      if (holder.durable() && copy != null && copy.condition() == HealthCalls.Condition.SERVING) {
         byDomain.merge(domains.of(holder), durable, Math::max);
       }
       // One that is already catching up from a peer's changes can fetch these too.

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,7 +32,7 @@ import java.util.function.Supplier;
  * the catalog refuses whichever comes second.
  */
 public final class Supervisor {
-  private static final Duration TICK = Duration.ofMillis(250);
+  private static final Duration TICK = Watch.TICK;
 
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -69,42 +70,66 @@ public final class Supervisor {
                 () -> CatalogMethods.Members.among(catalog.state().nodes()).addresses()),
             scheduler);
     Watch watch = new Watch(anyWay);
+    Health health = new Health(settings.healing(), scheduler, watch);
     Consumer<Command> submit = command -> catalog.submit(command, scheduler.deadline(PATIENCE));
     Releases releases = new Releases(settings, scheduler, watch);
     Sizes sizes = new Sizes(anyWay, Duration.ofMinutes(1));
-    Repairs repairs = new Repairs(settings, scheduler, watch, sizes, releases);
+    Repairs repairs = new Repairs(settings, scheduler, watch, health, sizes, releases);
     Scrub scrub = new Scrub(peers);
     Policies.start(peers, clock, isLeader);
 
+    // Apart from what is submitted, so that a slow log is not taken for silence.
     RetryingTask.repeat(
         scheduler,
         "watching the nodes",
         TICK,
         () -> {
           if (isLeader.getAsBoolean()) {
-            watch.poll(catalog.state());
-            watch.marks(catalog.state()).forEach(submit);
+            health.poll(catalog.state());
+          } else {
+            health.forget();
+          }
+        });
+    RetryingTask.repeat(
+        scheduler,
+        "ending stranded writes",
+        TICK.dividedBy(2),
+        () -> {
+          if (isLeader.getAsBoolean()) {
+            StrandedWrites.due(catalog.state(), health, anyWay).forEach(submit);
+          }
+        });
+    RetryingTask.repeat(
+        scheduler,
+        "marking nodes up and down",
+        TICK.dividedBy(2),
+        () -> {
+          if (isLeader.getAsBoolean()) {
+            health.marks(catalog.state()).forEach(submit);
             takeBacks(catalog.state()).forEach(submit);
             scrub.resumeFences();
-          } else {
-            watch.forget();
           }
         });
 
+    AtomicLong rounds = new AtomicLong();
     RetryingTask.repeat(
         scheduler,
         "releasing stages and placing copies",
-        TICK.multipliedBy(2),
+        TICK,
         () -> {
           if (isLeader.getAsBoolean()) {
-            carryOut(releases::due, catalog, scheduler);
+            if (rounds.incrementAndGet() % 2 == 0) {
+              carryOut(releases::due, catalog, scheduler);
+            }
             carryOut(repairs::due, catalog, scheduler);
+          } else {
+            repairs.forget();
           }
         });
     RetryingTask.repeat(
         scheduler,
         "weighing copies",
-        TICK,
+        TICK.dividedBy(2),
         () -> {
           if (isLeader.getAsBoolean()) {
             sizes.refresh(catalog.state().nodes());

@@ -154,12 +154,12 @@ class PlanTest {
     }
 
     @Override
-    public boolean isBuilt(Table table, int shard, Node holder) {
+    public boolean isBuilt(CopyId id, Node holder) {
       return true;
     }
 
     @Override
-    public boolean canStandAlone(Table table, int shard, List<Node> staying) {
+    public boolean canStandAlone(CopyId id, List<Node> staying) {
       return true;
     }
 
@@ -169,23 +169,27 @@ class PlanTest {
           new Plan.Paces(
               new MoveRateLimit(clock, bytesPerSecond), new MoveRateLimit(clock, bytesPerSecond));
       movedBytes = 0;
+      Plan plan = null;
       for (seconds = 0; ; seconds++) {
         assertThat(seconds).as("plans come to an end").isLessThan(1000);
         SizeSurvey sizes = survey();
-        Plan plan =
-            new Plan(
-                tables.values(),
-                new Placement(nodes, domains(), lost, lost),
-                sizes,
-                new Room(sizes, nodes, tables.values()),
-                paces,
-                this);
-        plan.heal(Map.of());
-        plan.balance();
-        if (plan.isFinal()) {
+        boolean isFresh = false;
+        Placement placement = new Placement(nodes, domains(), lost, lost);
+        // As in service, a plan outlasts several rounds, and gives way to one with newer sizes.
+        if (plan == null || seconds % 10 == 0 || plan.isFinal()) {
+          plan =
+              new Plan(
+                  new Layout.Placements(placement, placement),
+                  sizes,
+                  new Room(sizes, nodes, List.of()),
+                  paces,
+                  new HashMap<>());
+          isFresh = true;
+        }
+        plan.next(tables, this, true).forEach(this::make);
+        if (isFresh && plan.isFinal()) {
           return;
         }
-        plan.moves().forEach(this::make);
         clock.sleep(Duration.ofSeconds(1));
       }
     }

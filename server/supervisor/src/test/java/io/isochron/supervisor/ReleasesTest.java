@@ -114,7 +114,9 @@ class ReleasesTest {
               node(name).currentBoot(), 0, false, copies, null, null, null, null);
       wires
           .attach(world.newProcess(name), name)
-          .serve(HealthCalls.REPORT, _ -> CompletableFuture.completedFuture(report));
+          .serve(
+              HealthCalls.NEWS,
+              _ -> CompletableFuture.completedFuture(new HealthCalls.News(1, true, report)));
     }
     Network network = wires.attach((SimProcess) clock, "catalog");
     MemoryLog.serve(

@@ -19,6 +19,9 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Tells others how far this node's copies have got. */
 final class HealthServer {
@@ -54,10 +57,17 @@ final class HealthServer {
   void serve(Network network) {
     HealthCalls.answerPings(network, catalog);
     network.serve(HealthCalls.REPORT, _ -> scheduler.spawn(this::report));
+    ReportLog log = new ReportLog(this::report);
+    network.serve(HealthCalls.NEWS, heard -> scheduler.spawn(() -> log.after(heard)));
     network.serve(HealthCalls.STATUS, request -> scheduler.spawn(() -> status(request)));
     network.serve(HealthCalls.SIZES, _ -> scheduler.spawn(this::sizes));
     network.serve(HealthCalls.HISTORY_FLOOR, id -> scheduler.spawn(() -> historyFloor(id)));
-    network.serve(HealthCalls.AWAIT_APPLIED, request -> scheduler.spawn(() -> await(request)));
+    network.serve(
+        HealthCalls.AWAIT_APPLIED,
+        it -> scheduler.spawn(() -> await(it.index(), it.delta(), this::everyCopy)));
+    network.serve(
+        HealthCalls.AWAIT_COPIES,
+        it -> scheduler.spawn(() -> await(it.index(), it.delta(), it::copies)));
     network.serve(
         HealthCalls.FENCE,
         request ->
@@ -83,7 +93,7 @@ final class HealthServer {
     Map<CopyId, Long> built = new TreeMap<>();
     reports.forEach(
         (id, copy) -> {
-          if (copy.applied() > 0) {
+          if (copy.applied() > 0 && copy.condition() == HealthCalls.Condition.SERVING) {
             built.put(id, stored.getOrDefault(id, 0L));
           }
         });
@@ -108,12 +118,19 @@ final class HealthServer {
     }
   }
 
-  private Done await(HealthCalls.AwaitApplied request) {
+  private Stream<CopyId> everyCopy() {
+    return catalog.state().tables().values().stream()
+        .flatMap(
+            table ->
+                IntStream.range(0, table.shardCount()).mapToObj(it -> new CopyId(table.id(), it)));
+  }
+
+  private Done await(long index, long delta, Supplier<Stream<CopyId>> awaited) {
     Deadline deadline = scheduler.deadline(PATIENCE);
-    if (!catalog.changed().await(() -> catalog.state().index() >= request.index(), deadline)) {
+    if (!catalog.changed().await(() -> catalog.state().index() >= index, deadline)) {
       throw SqlState.UNAVAILABLE.error("it has not heard of the delta from the catalog");
     }
-    if (!copies.awaitApplied(request.delta(), deadline)) {
+    if (!copies.awaitApplied(awaited.get(), delta, deadline)) {
       throw SqlState.UNAVAILABLE.error("some of its copies are still behind");
     }
     return Done.DONE;

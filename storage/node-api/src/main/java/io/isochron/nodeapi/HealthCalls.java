@@ -11,10 +11,14 @@ import io.isochron.engine.Engine;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Requests about how nodes and copies are doing. Their answers are soft state, kept in no log. */
@@ -25,6 +29,14 @@ public final class HealthCalls {
 
   public static final Method<Done, Report> REPORT =
       Method.of("report", Lane.CONTROL, Done.class, Report.class);
+
+  /** A report of what has changed since the one with a number, or 0. From version 5 on. */
+  public static final Method<Long, News> NEWS =
+      Method.of("news", Lane.CONTROL, Long.class, News.class);
+
+  /** Answered by gateways, from version 5 on. */
+  public static final Method<Done, InTheWay> IN_THE_WAY =
+      Method.of("in-the-way", Lane.CONTROL, Done.class, InTheWay.class);
 
   /**
    * A report for people. A busy node lets small changes gather, which is no trouble, so it first
@@ -43,6 +55,10 @@ public final class HealthCalls {
   /** Answers once each copy on the node has applied a delta, or with UNAVAILABLE after a second. */
   public static final Method<AwaitApplied, Done> AWAIT_APPLIED =
       Method.of("await-applied", Lane.CONTROL, AwaitApplied.class, Done.class);
+
+  /** The same for just some of its copies, from version 5 on. */
+  public static final Method<AwaitCopies, Done> AWAIT_COPIES =
+      Method.of("await-copies", Lane.CONTROL, AwaitCopies.class, Done.class);
 
   /** Whether an engine node's tries at sweeping or scrubbing the cold store are failing. */
   public static final Method<Done, Boolean> FAILS_COLD_STORE =
@@ -74,7 +90,23 @@ public final class HealthCalls {
       @Nullable String holdUp,
       @Nullable String shortage,
       @Nullable DiskOutlook disk,
-      @Since(4) @Nullable String refusal) {}
+      @Since(4) @Nullable String refusal) {
+    public Report withCopies(Map<CopyId, CopyReport> others) {
+      return new Report(boot, index, crowded, others, holdUp, shortage, disk, refusal);
+    }
+  }
+
+  /**
+   * A numbered report.
+   *
+   * @param isWhole whether it has every copy, and not just those that have changed
+   */
+  @Since(5)
+  public record News(long number, boolean isWhole, Report report) {}
+
+  /** The open writes that a gateway's sessions have just waited for, or been refused by. */
+  @Since(5)
+  public record InTheWay(List<Long> writes) {}
 
   /**
    * How soon an engine node's disk will be too full for a write.
@@ -108,7 +140,7 @@ public final class HealthCalls {
    */
   public record Sizes(Map<CopyId, Long> bytes, long freeBytes, Engine.@Nullable Memory memory) {}
 
-  /** How far one copy has got. Both deltas are 0 unless it is serving. */
+  /** How far one copy has got. Both deltas are 0 unless it applies deltas. */
   public record CopyReport(Condition condition, long applied, long durable) {
     /** Whether it serves, and lacks nothing but changes whose stages are still kept. */
     public boolean isWhole(Shard shard) {
@@ -123,11 +155,41 @@ public final class HealthCalls {
     /** New, or behind the retained history. */
     REBUILDING,
     /** Damaged, or in disagreement with the other copies. */
-    FENCED
+    FENCED,
+    /** Serves the latest deltas, and has yet to fetch the history before them. */
+    @Since(5)
+    LATEST_ONLY;
+
+    /** Whether such a copy follows the deltas. */
+    public boolean applies() {
+      return this == SERVING || this == LATEST_ONLY;
+    }
   }
 
   /** Waits for the copies that the node has as of a catalog index. */
   public record AwaitApplied(long index, long delta) {}
+
+  /**
+   * Waits for some copies that the node has as of a catalog index.
+   *
+   * @param shards for each table, a bit for each shard
+   */
+  @Since(5)
+  public record AwaitCopies(long index, long delta, Map<Integer, byte[]> shards) {
+    public static AwaitCopies of(long index, long delta, Map<Integer, BitSet> shards) {
+      Map<Integer, byte[]> packed = new TreeMap<>();
+      shards.forEach((table, bits) -> packed.put(table, bits.toByteArray()));
+      return new AwaitCopies(index, delta, packed);
+    }
+
+    public Stream<CopyId> copies() {
+      return shards.entrySet().stream()
+          .flatMap(
+              it ->
+                  BitSet.valueOf(it.getValue()).stream()
+                      .mapToObj(shard -> new CopyId(it.getKey(), shard)));
+    }
+  }
 
   public record Fence(CopyId copy, String reason) {}
 

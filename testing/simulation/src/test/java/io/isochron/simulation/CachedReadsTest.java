@@ -148,6 +148,7 @@ class CachedReadsTest {
             for (int i = 100; i < KEYS.size(); i++) {
               assertThat(versionOf(scene, KEYS.get(i), small)).isEqualTo(i == 100 ? small : staged);
             }
+            scene.clock.sleep(Duration.ofMillis(100)); // A hedge may have overtaken the lookup.
             assertThat(lookups).hasValue(1);
             assertThat(versionOf(scene, KEYS.getLast(), staged - 1)).isLessThan(staged);
           }

@@ -27,6 +27,9 @@ class LostNodeTest {
   private static final List<String> KEYS = Scene.keys(1000);
   private static final SupervisorSettings USUAL = SupervisorSettings.STANDARD;
 
+  /** A wait for a delta ends once the new copy has it, and the old one is struck off after that. */
+  private static final Duration HANDOVER = Duration.ofSeconds(2);
+
   /** Shard 0 has a megabyte, and its stage has been released. */
   private static void play(
       List<String> engines, SupervisorSettings settings, Consumer<Scene> test) {
@@ -52,10 +55,11 @@ class LostNodeTest {
           long delta = scene.upsert(KEYS.subList(0, 1), 10);
           scene.awaitApplied();
 
-          assertThat(scene.catalog.state().copiesOn(lost)).isZero();
           assertThat(scene.versions("column", true))
               .hasSize(1001)
               .contains(KEYS.getFirst() + "@" + delta);
+          scene.clock.sleep(Duration.ofSeconds(15));
+          assertThat(scene.catalog.state().copiesOn(lost)).isZero();
         });
   }
 
@@ -147,6 +151,7 @@ class LostNodeTest {
 
           scene.add("memory", 3);
           scene.awaitApplied();
+          scene.clock.sleep(HANDOVER);
           assertThat(holders(scene)).contains("memory-3").doesNotContain(lost);
         });
   }
@@ -165,6 +170,7 @@ class LostNodeTest {
 
           scene.node(other(lost)).disk.capacity(2_000_000);
           scene.awaitApplied();
+          scene.clock.sleep(HANDOVER);
           assertThat(holders(scene)).contains(other(lost)).doesNotContain(lost);
         });
   }
@@ -204,7 +210,9 @@ class LostNodeTest {
           Network impostor = scene.network.attach((SimProcess) scene.clock, kin.address());
           HealthCalls.Report alive =
               new HealthCalls.Report(kin.currentBoot(), 0, false, Map.of(), null, null, null, null);
-          impostor.serve(HealthCalls.REPORT, _ -> CompletableFuture.completedFuture(alive));
+          impostor.serve(
+              HealthCalls.NEWS,
+              _ -> CompletableFuture.completedFuture(new HealthCalls.News(1, true, alive)));
           impostor.serve(
               ReadCalls.OPEN_SCAN,
               _ -> {

@@ -72,20 +72,28 @@ final class Referee {
           CompletableFuture<?> reply = (CompletableFuture<?>) call.get();
           boolean forwarded =
               arguments[2] instanceof CatalogMethods.Forward forward
-                  && forward.method().equals(HealthCalls.REPORT.name());
+                  && forward.method().equals(HealthCalls.NEWS.name());
           Futures.when(
               reply,
-              it -> overhear(forwarded ? HealthCalls.REPORT.reply().decode((byte[]) it) : it),
+              it -> overhear(forwarded ? HealthCalls.NEWS.reply().decode((byte[]) it) : it),
               _ -> {});
           return reply;
         });
   }
 
   private void overhear(Object reply) {
-    if (reply instanceof HealthCalls.Report report) {
+    if (reply instanceof HealthCalls.News(_, _, HealthCalls.Report report)) {
       Map<CopyId, Long> copies =
           durable.computeIfAbsent(report.boot().node(), _ -> new HashMap<>());
-      report.copies().forEach((id, copy) -> copies.merge(id, copy.durable(), Math::max));
+      report
+          .copies()
+          .forEach(
+              (id, copy) -> {
+                // A copy without its history is no disk that a release or a handover may count on.
+                if (copy.condition() == HealthCalls.Condition.SERVING) {
+                  copies.merge(id, copy.durable(), Math::max);
+                }
+              });
     }
   }
 

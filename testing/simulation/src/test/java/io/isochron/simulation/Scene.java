@@ -147,17 +147,24 @@ final class Scene {
       UnaryOperator<String> zones,
       SupervisorSettings supervision,
       Consumer<Scene> test) {
-    play(Format.CURRENT, engines, zones, supervision, test);
+    play(Format.CURRENT, engines, zones, name -> name, supervision, test);
   }
 
   static void playAtVersion(int version, List<String> engines, Consumer<Scene> test) {
-    play(version, engines, _ -> "", SUPERVISION, test);
+    play(version, engines, _ -> "", name -> name, SUPERVISION, test);
+  }
+
+  /** With all four engines, and a machine for each node's name. */
+  static void playOnMachines(
+      UnaryOperator<String> machines, SupervisorSettings supervision, Consumer<Scene> test) {
+    play(Format.CURRENT, SimCluster.ENGINES, _ -> "", machines, supervision, test);
   }
 
   private static void play(
       int version,
       List<String> engines,
       UnaryOperator<String> zones,
+      UnaryOperator<String> machines,
       SupervisorSettings supervision,
       Consumer<Scene> test) {
     SimWorld world = new SimWorld(1);
@@ -165,7 +172,8 @@ final class Scene {
         Duration.ofHours(1),
         clock ->
             test.accept(
-                new Scene(world, (SimProcess) clock, engines, zones, supervision, version)));
+                new Scene(
+                    world, (SimProcess) clock, engines, zones, machines, supervision, version)));
   }
 
   private Scene(
@@ -173,6 +181,7 @@ final class Scene {
       SimProcess gateway,
       List<String> engines,
       UnaryOperator<String> zones,
+      UnaryOperator<String> machines,
       SupervisorSettings supervision,
       int version) {
     this.world = world;
@@ -191,7 +200,10 @@ final class Scene {
     }
     nodes.values().forEach(node -> members.add(node.member));
 
-    members.replaceAll(node -> node.inZone(zones.apply(node.name())));
+    members.replaceAll(
+        it ->
+            Node.of(it.name(), it.role(), it.address(), machines.apply(it.name()))
+                .inZone(zones.apply(it.name())));
     SimProcess leader = world.newProcess("catalog");
     Network leaderEnd = network.attach(leader, "catalog");
     leader.start(
@@ -224,6 +236,10 @@ final class Scene {
     Command create = new Command.CreateTable(name, SCHEMA, engines, "owner", null);
     long delta = writes.run(create, WAIT).delta();
     return catalog.state().table(name, delta).orElseThrow();
+  }
+
+  SimProcess newProcess(String name) {
+    return world.newProcess(name);
   }
 
   SimNode node(String name) {

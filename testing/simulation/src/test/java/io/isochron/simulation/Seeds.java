@@ -2,6 +2,7 @@ package io.isochron.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.core.bytes.Format;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -47,6 +48,7 @@ final class Seeds {
   private Seeds() {}
 
   static void main(String[] arguments) {
+    Format.adopt(Format.CURRENT, "a simulation"); // As every JVM that JUnit starts does.
     long first = Long.parseLong(arguments[0]);
     Totals totals =
         LongStream.range(first, first + Long.parseLong(arguments[1]))

@@ -74,7 +74,7 @@ final class SimCluster {
   final SimMachines machines;
 
   private final Plant plant;
-  private final SupervisorSettings supervision;
+  private SupervisorSettings supervision;
   private final StageLimits stageLimits;
   private final long heapBytes;
 
@@ -121,6 +121,11 @@ final class SimCluster {
             random.nextBoolean() ? 1 << 20 : 200,
             List.of(1 << 30, 1 << 30, 100_000, 8000).get(random.nextInt(4)),
             2000);
+  }
+
+  /** For the members that start from now on. */
+  void healSoon() {
+    supervision = supervision.healingBetween(Duration.ofSeconds(2), Duration.ofSeconds(20));
   }
 
   private void add(String role, int count) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -43,6 +44,7 @@ final class Simulation {
 
   private Disasters disasters;
 
+  private boolean hasAilments;
   private boolean resumesWrites;
   private int resumedWrites;
 
@@ -112,6 +114,28 @@ final class Simulation {
     return simulation.resumedWrites;
   }
 
+  /**
+   * Before the usual faults, and among them, a node or a zone has one {@link Ailment} after
+   * another.
+   */
+  static Summary runWithAilments(long seed) {
+    Simulation simulation = new Simulation(seed, Plant.NONE);
+    simulation.hasAilments = true;
+    simulation.cluster.healSoon();
+    return run(seed, simulation);
+  }
+
+  private Done afflictSome(Scheduler clock, Duration span) {
+    SplittableRandom random = world.random();
+    Node one = cluster.nodes.get(random.nextInt(cluster.nodes.size())).member;
+    List<SimNode> struck =
+        cluster.withRole(it -> cluster.zones == 0 ? it.equals(one) : it.zone().equals(one.zone()));
+    List<Ailment> ailments = List.of(Ailment.values());
+    Ailment ailment = ailments.get(random.nextInt(ailments.size()));
+    ailment.afflict(struck, clock, cluster.network, clock.deadline(span)::hasPassed);
+    return Done.DONE;
+  }
+
   private static Summary run(long seed, Simulation simulation) {
     try {
       simulation.world.run(Duration.ofMinutes(10), simulation::script);
@@ -164,7 +188,13 @@ final class Simulation {
     if (random.nextBoolean()) {
       clients.add(clock.spawn(() -> keepWorking(clock, sessions, grower::changeSomething, 3000)));
     }
-    if (inRecoveries == null) {
+    if (hasAilments) {
+      clock.sleep(Duration.ofSeconds(5));
+      afflictSome(clock, Duration.ofSeconds(random.nextInt(4, 15)));
+      CompletableFuture<Done> ailing = clock.spawn(() -> afflictSome(clock, CHAOS.dividedBy(2)));
+      faults.injectFor(CHAOS);
+      Futures.join(ailing);
+    } else if (inRecoveries == null) {
       faults.injectFor(CHAOS);
     } else {
       CompletableFuture<Done> chaos =

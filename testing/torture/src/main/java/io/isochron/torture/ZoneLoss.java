@@ -2,7 +2,6 @@ package io.isochron.torture;
 
 import io.isochron.config.NodeConfig;
 import io.isochron.torture.clients.Auditor;
-import io.isochron.torture.clients.Broken;
 import io.isochron.torture.clients.Patience;
 import io.isochron.torture.clients.Traffic;
 import io.isochron.torture.clients.Trial;
@@ -87,9 +86,13 @@ final class ZoneLoss {
     zone.forEach(rig::wipe);
 
     rig.ask("SELECT await_applied(read_delta())");
+    note("the last delta is in every engine", lostAt);
+    rig.patience()
+        .until(
+            "no copy is left on " + zone,
+            () ->
+                rig.ask("SELECT DISTINCT node FROM sys.shards").stream().noneMatch(zone::contains));
     note("every engine is whole", lostAt);
-    List<String> holders = rig.ask("SELECT DISTINCT node FROM sys.shards");
-    Broken.unless(holders.stream().noneMatch(zone::contains), "copies are still on " + holders);
     auditor.examineEngines();
 
     rig.mend();

@@ -47,9 +47,8 @@ public final class Room {
         CopyId id = new CopyId(table.id(), shard);
         for (String holder : table.shards().get(shard).holders()) {
           Node node = nodes.get(holder);
-          HealthCalls.Sizes answer = node == null ? null : survey.answerOf(node);
-          if (node != null && answer != null && !answer.bytes().containsKey(id)) {
-            take(node, id);
+          if (node != null) {
+            takeUnlessBuilt(node, id);
           }
         }
       }
@@ -65,7 +64,7 @@ public final class Room {
   }
 
   /** For trying a plan out. */
-  Room copy() {
+  public Room copy() {
     return new Room(this);
   }
 
@@ -101,6 +100,14 @@ public final class Room {
     HealthCalls.Sizes answer = survey.answerOf(node);
     if (answer != null) {
       diskFreed.merge(node.machine(), answer.bytes().getOrDefault(shard, 0L), Long::sum);
+    }
+  }
+
+  /** Counts a copy that is placed, if its node had yet to build it at the survey. */
+  public void takeUnlessBuilt(Node node, CopyId shard) {
+    HealthCalls.Sizes answer = survey.answerOf(node);
+    if (answer != null && !answer.bytes().containsKey(shard)) {
+      take(node, shard);
     }
   }
 

@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class Sizes {
   private static final Logger LOG = LoggerFactory.getLogger(Sizes.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration GLANCE = Duration.ofMillis(50);
 
   /** While a node is away or leaving, the others fill up, and are asked so many times as often. */
   private static final int HASTE = 6;
@@ -74,7 +75,9 @@ public final class Sizes {
     replies.forEach(
         (node, reply) -> {
           try {
-            answers.put(node, Futures.join(reply));
+            if (isAnswered(node, reply)) {
+              answers.put(node, Futures.join(reply));
+            }
           } catch (IsochronException e) {
             LOG.info("{} did not give its copies' sizes: {}", node.name(), e.getMessage());
           }
@@ -87,6 +90,18 @@ public final class Sizes {
             survey,
             peers.scheduler().deadline(isCalm ? shelfLife : shelfLife.dividedBy(HASTE)));
     return survey;
+  }
+
+  /** Waits for a reply, unless its node is found to be down first. Healing waits for the survey. */
+  private boolean isAnswered(Node node, CompletableFuture<?> reply) {
+    while (!reply.isDone()) {
+      Node now = peers.catalog().state().nodes().get(node.name());
+      if (now == null || !now.up()) {
+        return false;
+      }
+      peers.scheduler().awaitDone(reply, GLANCE);
+    }
+    return true;
   }
 
   private static List<Node> engineNodes(Map<String, Node> nodes) {

@@ -11,11 +11,8 @@ import io.isochron.catalog.wire.UpgradeOutlook;
 import io.isochron.coordinator.capacity.Resilience;
 import io.isochron.coordinator.capacity.SizeSurvey;
 import io.isochron.coordinator.capacity.Sizes;
-import io.isochron.core.error.IsochronException;
-import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
-import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.HealthCalls;
@@ -23,13 +20,11 @@ import io.isochron.nodeapi.Peers;
 import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -44,9 +39,6 @@ public final class Progress {
   private static final Duration OUTLOOK_KEPT = Duration.ofSeconds(3);
 
   private static final int OUTLOOK_DUTY = 20;
-
-  /** How often a wait for a node's answer looks whether its copies have been replaced. */
-  private static final Duration GLANCE = Duration.ofMillis(200);
 
   /** The {@code state} of {@code sys.shards}. */
   public enum CopyState {
@@ -132,46 +124,10 @@ public final class Progress {
     return known.verdicts;
   }
 
-  /** Waits until every copy has applied a delta that {@code state} has. Skips none. */
+  /** Waits until the {@link AwaitedCopies} have applied a delta that {@code state} has. */
   public void awaitApplied(
       CatalogState state, long delta, Duration maxWait, Runnable checkCancelled) {
-    Deadline deadline = peers.scheduler().deadline(maxWait);
-    HealthCalls.AwaitApplied request = new HealthCalls.AwaitApplied(state.index(), delta);
-    Set<String> done = new HashSet<>();
-    while (true) {
-      checkCancelled.run();
-      Map<String, CompletableFuture<Done>> asked = new TreeMap<>();
-      for (Node node : holders(peers.catalog().state())) {
-        if (!done.contains(node.name())) {
-          asked.put(
-              node.name(), peers.call(node, HealthCalls.AWAIT_APPLIED, request, AWAIT_TIMEOUT));
-        }
-      }
-      List<String> behind = new ArrayList<>();
-      asked.forEach(
-          (name, reply) -> {
-            while (!peers.scheduler().awaitDone(reply, GLANCE)) {
-              if (peers.catalog().state().copiesOn(name) == 0) {
-                return;
-              }
-            }
-            try {
-              Futures.join(reply);
-              done.add(name);
-            } catch (IsochronException e) {
-              behind.add(name + ": " + e.getMessage());
-            }
-          });
-      if (behind.isEmpty()) {
-        return;
-      }
-      if (deadline.hasPassed()) {
-        throw SqlState.UNAVAILABLE.error(
-            "delta %d was not applied everywhere within max_wait (%s)"
-                .formatted(delta, String.join("; ", behind)));
-      }
-      peers.scheduler().sleep(Duration.ofMillis(10));
-    }
+    new AppliedWait(peers, delta).run(state, maxWait, checkCancelled);
   }
 
   /** Scrubs some shards out of their turn, so that a copy that is wrong is rebuilt at once. */
@@ -233,6 +189,9 @@ public final class Progress {
     }
     if (copy.condition() == HealthCalls.Condition.FENCED) {
       return new CopyStatus(table, shard, node, null, CopyState.FENCED);
+    }
+    if (copy.condition() == HealthCalls.Condition.LATEST_ONLY) {
+      return new CopyStatus(table, shard, node, null, CopyState.REBUILDING);
     }
     if (copy.applied() < changes.released()) {
       // One that has never checkpointed opens empty, and may get everything from the redo log.

@@ -43,11 +43,13 @@ public final class TableQueues {
 
   private final Catalog catalog;
   private final Scheduler scheduler;
+  private final Obstacles obstacles;
 
   /** Guarded by this. No queue is empty. */
   private final Map<Integer, Line> queues = new HashMap<>();
 
-  TableQueues(Catalog catalog, Scheduler scheduler) {
+  TableQueues(Catalog catalog, Scheduler scheduler, Obstacles obstacles) {
+    this.obstacles = obstacles;
     this.catalog = catalog;
     this.scheduler = scheduler;
   }
@@ -104,6 +106,7 @@ public final class TableQueues {
 
   /** Waits, without a place in the queue, until no brief write holds a table. */
   void awaitBriefHolder(int table, Deadline deadline) {
+    meet(holder(table));
     catalog.changed().await(() -> holder(table) == null || isHeldForLong(table), deadline);
   }
 
@@ -130,6 +133,12 @@ public final class TableQueues {
     CatalogState state = catalog.state();
     Table table = state.tables().get(id);
     return table == null ? null : state.writes().get(table.lockedBy());
+  }
+
+  private void meet(@Nullable OpenWrite holder) {
+    if (holder != null) {
+      obstacles.meet(holder.id());
+    }
   }
 
   /** Guarded by the queues. */
@@ -164,6 +173,7 @@ public final class TableQueues {
     /** Queues for a table that it was refused, or gives up. */
     void lost(Table busy, IsochronException refusal) {
       OpenWrite holder = holder(busy.id());
+      meet(holder);
       if (wouldWaitFor(holder)) {
         queueFor(busy.id());
       } else if (holder == null || holder.brief()) {
@@ -186,6 +196,7 @@ public final class TableQueues {
           };
       do {
         cancellation.run();
+        obstacles.meet(write);
         if (!wouldWaitFor(catalog.state().writes().get(write))) {
           throw refusal;
         }
@@ -210,6 +221,7 @@ public final class TableQueues {
       do {
         do {
           cancellation.run();
+          meet(holder(id));
         } while (!catalog.changed().await(over, scheduler.deadline(BETWEEN_CHECKS)));
       } while (givesWay(id));
     }

@@ -68,7 +68,7 @@ public final class Writes {
     pace = new WirePace(network, scheduler, this::otherMachines, this::areCompeting);
     couriers = new SendBudget(peers, pace, bufferBytes);
     leases = new OwnedWrites(catalog, scheduler);
-    queues = new TableQueues(catalog, scheduler);
+    queues = new TableQueues(catalog, scheduler, new Obstacles(network, scheduler));
     hedging = new Hedging(scheduler);
     joinedRollbacks = new JoinedRollbacks(this, peers);
     inTouch = scheduler.deadline(Duration.ZERO);

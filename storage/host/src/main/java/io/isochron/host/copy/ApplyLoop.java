@@ -56,6 +56,7 @@ final class ApplyLoop {
   private final StageKeeper keeper;
   private final SmallChanges small;
   private final MissingHistory missing;
+  private final LateHistory late;
   private Deadline nextLook;
   private boolean hasNotedDispute;
   private HistoryHolds.@Nullable Held held;
@@ -83,6 +84,7 @@ final class ApplyLoop {
     nextLook = context.scheduler().deadline(Duration.ZERO);
     upkeep = new Upkeep(context, id, slot);
     missing = new MissingHistory(context, id, slot, upkeep, applying::wake);
+    late = new LateHistory(context, id, slot, upkeep, applying::wake);
     small = new SmallChanges(context, id, slot, upkeep);
   }
 
@@ -93,9 +95,15 @@ final class ApplyLoop {
 
   /** As its slot reports, but counting what the redo log would bring back as durable too. */
   HealthCalls.CopyReport report() {
+    // The mark comes before such a copy serves, and may go just before it stops.
+    boolean lackedHistory = context.rebuilds().lacksHistory(id);
     HealthCalls.CopyReport own = slot.report();
+    boolean isLatestOnly =
+        own.condition() == HealthCalls.Condition.SERVING
+            && (lackedHistory || context.rebuilds().lacksHistory(id));
     long durable = Math.min(own.applied(), context.redo().reachFrom(id, own.durable()));
-    return new HealthCalls.CopyReport(own.condition(), own.applied(), durable);
+    return new HealthCalls.CopyReport(
+        isLatestOnly ? HealthCalls.Condition.LATEST_ONLY : own.condition(), own.applied(), durable);
   }
 
   /** The error that keeps this copy from moving, if any. */
@@ -142,7 +150,7 @@ final class ApplyLoop {
         holdHistoryFrom(shard.released());
         upkeep.excluding(() -> rebuild(now.condition()));
       }
-      case SERVING -> {
+      case SERVING, LATEST_ONLY -> {
         if (held != null || now.applied() < shard.released()) {
           holdHistoryFrom(now.applied());
         }
@@ -152,10 +160,13 @@ final class ApplyLoop {
           return true;
         } else if (now.applied() < shard.released()) {
           catchUp(now.applied());
+        } else if (context.rebuilds().lacksHistory(id)
+            && late.fetch(now.applied() >= shard.lastChange())) {
+          return true;
         } else if (now.applied() < shard.lastChange()) {
           advance(table, now.applied(), shard.between(now.applied(), Long.MAX_VALUE));
         } else {
-          return missing.fetch();
+          return !context.rebuilds().lacksHistory(id) && missing.fetch();
         }
       }
     }

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The copies on this node. It follows the catalog, and wakes those that an entry concerns. */
@@ -92,15 +93,13 @@ public final class Copies {
     return context.scheduler().call(Scheduler.Pool.SYNC, context.engine()::sizes);
   }
 
-  /** Waits until every copy that is placed here can answer at a delta without the stage. */
-  public boolean awaitApplied(long delta, Deadline deadline) {
-    for (Table table : context.catalog().state().tables().values()) {
-      for (int shard = 0; shard < table.shardCount(); shard++) {
-        CopyId id = new CopyId(table.id(), shard);
-        if (!hasApplied(id, delta) && !advanced.await(() -> hasApplied(id, delta), deadline)) {
-          return false;
-        }
-      }
+  /**
+   * Waits until those of some copies that are placed here can answer at a delta without the stage.
+   */
+  public boolean awaitApplied(Stream<CopyId> ids, long delta, Deadline deadline) {
+    if (!ids.allMatch(
+        id -> hasApplied(id, delta) || advanced.await(() -> hasApplied(id, delta), deadline))) {
+      return false;
     }
     context.followed().confirm(delta);
     return true;

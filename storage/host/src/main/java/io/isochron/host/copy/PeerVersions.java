@@ -3,8 +3,12 @@ package io.isochron.host.copy;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
 import io.isochron.core.disk.Disk;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
@@ -30,10 +34,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +52,10 @@ import org.jspecify.annotations.Nullable;
 public final class PeerVersions {
   static final Duration SOURCE_WAIT = Duration.ofSeconds(5);
   private static final Duration QUESTION = Duration.ofSeconds(1);
+
+  /** In this time after a rebuild, more copies may come, and the last ones apply their stages. */
+  private static final Duration LULL = Duration.ofSeconds(3);
+
   private static final String FOLDER = "missed";
 
   /** Versions are few if their pages take no more than this. */
@@ -62,6 +72,13 @@ public final class PeerVersions {
   private final Deletions deletions;
   private final Disk scratch;
   private final Semaphore turns;
+  private final Semaphore spareTurns;
+  private final AtomicInteger rebuilding = new AtomicInteger();
+  private volatile Deadline lull;
+
+  /** A history of more versions is worth a pass of its own: 32,768 on all but small heaps. */
+  private final long manyVersions;
+
   private final Lane forFew;
   private final Lane forMany;
 
@@ -79,12 +96,65 @@ public final class PeerVersions {
     long sortBytes = settings.stage().mergeBytes() / 2;
     forMany = new Lane(Scheduler.Pool.WRITE, new Semaphore(large), sortBytes);
     forFew = new Lane(Scheduler.Pool.SYNC, new Semaphore(small), sortBytes / small);
+    manyVersions = sortBytes >> 10;
     turns = new Semaphore(large + small);
+    spareTurns = new Semaphore(Math.ceilDiv(large, 2));
+    lull = peers.scheduler().deadline(Duration.ZERO);
   }
 
   /** Waits until few enough other copies are being rebuilt or caught up. */
   <T> T inTurn(Supplier<T> work) {
-    return holding(turns, work);
+    rebuilding.incrementAndGet();
+    try {
+      return holding(turns, work);
+    } finally {
+      lull = peers.scheduler().deadline(LULL);
+      rebuilding.decrementAndGet();
+    }
+  }
+
+  /**
+   * Runs work that may wait, if no copy has needed a rebuild for a moment and little other such
+   * work is running. Returns whether it did.
+   */
+  boolean inSpareTurn(boolean mustNotWait, Runnable work) {
+    if (!mustNotWait && (rebuilding.get() > 0 || !lull.hasPassed()) || !spareTurns.tryAcquire()) {
+      return false;
+    }
+    try {
+      work.run();
+      return true;
+    } finally {
+      spareTurns.release();
+    }
+  }
+
+  /** Whether this node takes the place of one that is down, in a shard that is being written. */
+  boolean isAwaitedForLostCopy(CopyId id, Table table) {
+    CatalogState state = peers.catalog().state();
+    Node self = state.nodes().get(peers.catalog().boot().node());
+    return self != null
+        && !table.shards().get(id.shard()).pending().isEmpty()
+        && Peers.holders(state, id).stream()
+            .anyMatch(it -> !it.up() && it.role().equals(self.role()));
+  }
+
+  /** Whether more than a few versions ended after a delta, and by the last released change. */
+  boolean hasMuchHistory(CopyId id, Table table, long floor) {
+    long released = table.shards().get(id.shard()).released();
+    if (floor >= released) {
+      return false;
+    }
+    Scan ended = Scan.ended(floor, released).inOrder();
+    Route route = route(id, ended, false, _ -> true, SOURCE_WAIT);
+    long left = manyVersions;
+    try (BatchCursor versions = VersionScan.open(peers, route, ended)) {
+      for (Batch batch; left >= 0 && (batch = versions.next()) != null; ) {
+        LongVector ends = batch.longs(ColumnIds.SYS_TO);
+        left -= IntStream.range(0, batch.rows()).filter(row -> ends.get(row) <= released).count();
+      }
+    }
+    return left < 0;
   }
 
   /** Whether any copy waits for its turn. */
@@ -188,7 +258,9 @@ public final class PeerVersions {
                 Comparator.comparing(
                     other -> node != null && Families.areKin(node.role(), other) == disputed))
             .toList();
-    return new Route(id, scan.last(), suppliers.and(it -> !it.name().equals(self)), sources, wait);
+    // Each node that is down would cost a timeout, whenever the others have yet to apply a change.
+    Predicate<Node> eligible = suppliers.and(it -> it.up() && !it.name().equals(self));
+    return new Route(id, scan.last(), eligible, sources, wait);
   }
 
   /** Room for a copy's changes after a delta. The caller closes it. */

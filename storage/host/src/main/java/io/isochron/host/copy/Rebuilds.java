@@ -6,6 +6,7 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.disk.BlockWriter;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.FileKind;
@@ -17,10 +18,12 @@ import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
 import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;
+import io.isochron.engine.server.ServerEngine;
 import io.isochron.nodeapi.HealthCalls;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,6 +43,7 @@ public final class Rebuilds {
 
   private static final String DISPUTED = ".disputed";
   private static final String DAMAGED = ".damaged";
+  private static final String LATEST_ONLY = ".latest-only";
   private static final int MOST_DISPUTES = 3;
 
   private final Scheduler scheduler;
@@ -52,6 +56,9 @@ public final class Rebuilds {
    */
   private final Disk fences;
 
+  /** The copies with a mark that they may lack history. It is on disk before their rows are. */
+  private final Set<String> latestOnly = ConcurrentHashMap.newKeySet();
+
   public Rebuilds(
       Scheduler scheduler, Engine engine, Disk fences, RestoreFiles seeds, PeerVersions sources) {
     this.scheduler = scheduler;
@@ -59,6 +66,11 @@ public final class Rebuilds {
     this.fences = fences;
     this.seeds = seeds;
     this.sources = sources;
+    fences.list().stream().filter(name -> name.endsWith(LATEST_ONLY)).forEach(latestOnly::add);
+  }
+
+  boolean lacksHistory(CopyId id) {
+    return !latestOnly.isEmpty() && latestOnly.contains(id + LATEST_ONLY);
   }
 
   boolean wasFenced(CopyId id) {
@@ -86,7 +98,7 @@ public final class Rebuilds {
 
   /** Only the mark's name counts, so one that a crash or a full disk cut short is as good. */
   private void mark(CopyId id, String name) {
-    if (!marks(id).contains(name)) {
+    if (!fences.list().contains(name)) {
       try (BlockWriter mark = new BlockWriter(fences, name, FENCE)) {
         mark.finish(Codec.of(CopyId.class), id);
       }
@@ -130,10 +142,46 @@ public final class Rebuilds {
         seeds.exists(id)
             ? new PeerVersions.Reach(table.droppable(id.shard()), _ -> true)
             : sources.reachOfNewCopy(id, table);
-    Snapshot snapshot = new Snapshot(delta, reach.floor(), table.schemaAt(delta));
+    if (!disputed && isWorthLeavingHistory(id, table, reach)) {
+      return rebuildLatest(id, table);
+    }
+    return rebuild(id, table, delta, disputed, reach);
+  }
+
+  /** A real server could not go on serving the copy while it is replaced. */
+  private boolean isWorthLeavingHistory(CopyId id, Table table, PeerVersions.Reach reach) {
+    return Format.written() >= 5
+        && !(engine instanceof ServerEngine)
+        && !seeds.exists(id)
+        && !wasFenced(id)
+        && sources.isAwaitedForLostCopy(id, table)
+        && sources.hasMuchHistory(id, table, reach.floor());
+  }
+
+  private Copy rebuildLatest(CopyId id, Table table) {
+    long delta = table.shards().get(id.shard()).released();
+    latestOnly.add(id + LATEST_ONLY);
+    scheduler.run(Scheduler.Pool.SYNC, () -> mark(id, id + LATEST_ONLY));
+    Snapshot snapshot = new Snapshot(delta, delta, table.schemaAt(delta));
+    Copy copy = restore(id, table, snapshot, false, _ -> true);
+    LOG.info("copy {} has its rows as of delta {}, and will fetch their history", id, delta);
+    return copy;
+  }
+
+  /**
+   * Builds a whole copy as of the delta that one without history has got to. That may go on
+   * serving.
+   */
+  Copy withHistory(CopyId id, Table table, long applied) {
+    return rebuild(id, table, applied, false, sources.reachOfNewCopy(id, table));
+  }
+
+  private Copy rebuild(
+      CopyId id, Table table, long delta, boolean disputed, PeerVersions.Reach reach) {
+    Snapshot snapshot = new Snapshot(delta, Math.min(delta, reach.floor()), table.schemaAt(delta));
     try {
       Copy copy = restore(id, table, snapshot, disputed, reach.suppliers());
-      scheduler.run(Scheduler.Pool.SYNC, () -> unmark(id));
+      scheduler.run(Scheduler.Pool.SYNC, () -> unmarkWhole(id));
       LOG.info("copy {} is rebuilt as of delta {}", id, delta);
       return copy;
     } catch (IsochronException e) {
@@ -170,7 +218,16 @@ public final class Rebuilds {
   /** Removes all trace of a copy. */
   void drop(CopyId id) {
     engine.drop(id);
+    unmarkWhole(id);
+  }
+
+  private void unmarkWhole(CopyId id) {
     unmark(id);
+    if (lacksHistory(id)) {
+      fences.delete(id + LATEST_ONLY);
+      fences.sync();
+      latestOnly.remove(id + LATEST_ONLY);
+    }
   }
 
   private void unmark(CopyId id) {

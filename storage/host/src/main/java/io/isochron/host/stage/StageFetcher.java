@@ -17,19 +17,22 @@ import io.isochron.nodeapi.StageCalls;
 import io.isochron.nodeapi.StagedChunk;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Makes a shard's stage whole, with chunks from whichever peers have them. Its calls block. */
 public final class StageFetcher {
   private static final Duration STRAGGLER_GAP = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** How long the likely sources have to answer before every other engine node is asked too. */
+  private static final Duration HEAD_START = Duration.ofMillis(100);
+
   private static final int FETCHES_AT_ONCE = 8;
 
   /** A shard's stage as a commit has it, or as a gateway asks for it. */
@@ -47,9 +50,6 @@ public final class StageFetcher {
   private final Peers peers;
   private final Stages stages;
   private final Semaphore fetches = new Semaphore(FETCHES_AT_ONCE);
-
-  /** For peers that seem down. Those may each take a timeout, and must not keep others waiting. */
-  private final Semaphore doubtfulFetches = new Semaphore(FETCHES_AT_ONCE);
 
   public StageFetcher(Peers peers, Stages stages) {
     this.peers = peers;
@@ -118,22 +118,18 @@ public final class StageFetcher {
   private void fetchRest(Wanted wanted, List<String> sealers) {
     wanted.stage.awaitStragglers(wanted.shard(), wanted.manifest, STRAGGLER_GAP);
     List<String> failures = new ArrayList<>();
-    List<String> untried = sources(wanted.id, sealers);
-    while (!untried.isEmpty() && !wanted.isWhole()) {
-      Node source = likeliest(untried);
-      if (source == null) {
-        break;
-      }
-      try {
-        if (!fetchSome(source, wanted)) {
-          untried.remove(source.name());
-        }
-      } catch (IsochronException e) {
-        if (e.state() == SqlState.DISK_FULL) {
-          throw e; // It is this node's disk, so no other peer can help.
-        }
-        untried.remove(source.name());
-        failures.add(source.name() + ": " + e.getMessage());
+    CatalogState state = peers.catalog().state();
+    List<Node> likely = likelySources(state, wanted.id, sealers);
+    fetchUntilOneIsSilent(likely, wanted, failures);
+    if (!wanted.isWhole()) {
+      RollCall roll = new RollCall(peers, TIMEOUT);
+      roll.call(likely);
+      fetchFromThoseThatAnswer(roll, HEAD_START, wanted, failures);
+      if (!wanted.isWhole()) {
+        List<Node> others = Peers.standIns(state, wanted.id);
+        others.removeIf(node -> sealers.contains(node.name()) || node.name().equals(self()));
+        roll.call(others);
+        fetchFromThoseThatAnswer(roll, TIMEOUT, wanted, failures);
       }
     }
     if (!wanted.isWhole()) {
@@ -152,21 +148,55 @@ public final class StageFetcher {
     return table == null || table.shards().get(shard.shard()).holders().contains(self());
   }
 
-  /** Returns false if the peer has no more. */
-  private boolean fetchSome(Node source, Wanted wanted) {
-    boolean seemedUp = peers.seemsUp(source);
-    Semaphore turns = seemedUp ? fetches : doubtfulFetches;
-    turns.acquireUninterruptibly();
+  /** Removes from the list those that have given all that they have. */
+  private void fetchUntilOneIsSilent(List<Node> sources, Wanted wanted, List<String> failures) {
+    for (Node source : List.copyOf(sources)) {
+      if (seemsUp(source.name())) {
+        if (!fetchAll(source, wanted, true, failures)) {
+          return;
+        }
+        sources.remove(source);
+      }
+    }
+  }
+
+  private void fetchFromThoseThatAnswer(
+      RollCall roll, Duration wait, Wanted wanted, List<String> failures) {
+    for (Node source; !wanted.isWhole() && (source = roll.next(wait)) != null; ) {
+      fetchAll(source, wanted, false, failures);
+    }
+  }
+
+  /** Returns false if the peer was silent. */
+  private boolean fetchAll(Node source, Wanted wanted, boolean isFirstTry, List<String> failures) {
     try {
-      if (seemedUp && !seemsUp(source.name())) {
-        return true; // Those ahead found it silent, so the choice is made again.
+      boolean hasMore = true;
+      while (hasMore && !wanted.isWhole()) {
+        hasMore = fetchSome(source, wanted, isFirstTry);
+      }
+      return true;
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.DISK_FULL) {
+        throw e; // It is this node's disk, so no other peer can help.
+      }
+      failures.add(source.name() + ": " + e.getMessage());
+      return e.state() != SqlState.NODE_UNREACHABLE;
+    }
+  }
+
+  /** Returns false if the peer has no more. */
+  private boolean fetchSome(Node source, Wanted wanted, boolean isFirstTry) {
+    fetches.acquireUninterruptibly();
+    try {
+      if (isFirstTry && !seemsUp(source.name())) {
+        throw SqlState.NODE_UNREACHABLE.error("it has just left another fetch unanswered");
       }
       Set<StagedChunk.Place> held = new TreeSet<>();
       wanted.shard().entries().forEach(entry -> held.add(entry.place));
       // A former owner may want chunks that are ignored here, and would be sent for ever.
       Manifest lacking = wanted.manifest.plus(wanted.shard().discards());
-      // A peer that has already timed out gets longer, in case the network is merely slow.
-      Duration timeout = seemedUp ? TIMEOUT : TIMEOUT.multipliedBy(3);
+      // A peer that has just answered a ping gets longer, in case the network is merely slow.
+      Duration timeout = isFirstTry ? TIMEOUT : TIMEOUT.multipliedBy(3);
       List<StagedChunk> chunks =
           Futures.join(
                   peers.call(
@@ -178,7 +208,7 @@ public final class StageFetcher {
       peers.scheduler().run(Scheduler.Pool.SYNC, () -> store(wanted, chunks));
       return !chunks.isEmpty();
     } finally {
-      turns.release();
+      fetches.release();
     }
   }
 
@@ -191,21 +221,14 @@ public final class StageFetcher {
         () -> wanted.stage.store(chunks, this::isOwn));
   }
 
-  /** Every other engine node, the likeliest to have the chunks first. */
-  private List<String> sources(CopyId shard, List<String> sealers) {
-    CatalogState state = peers.catalog().state();
-    List<Node> nodes = Peers.holders(state, shard);
-    nodes.addAll(Peers.standIns(state, shard));
-    nodes.removeIf(node -> node.name().equals(self()));
-    nodes.sort(Comparator.comparing(node -> !sealers.contains(node.name())));
-    return new ArrayList<>(nodes.stream().map(Node::name).toList());
-  }
-
-  /** The first that seems up now, or else the first that is still a member. */
-  private @Nullable Node likeliest(List<String> names) {
-    Map<String, Node> members = peers.catalog().state().nodes();
-    List<Node> nodes = names.stream().map(members::get).filter(Objects::nonNull).toList();
-    return nodes.isEmpty() ? null : peers.upFirst(nodes).getFirst();
+  /** The sealers, and then the shard's other holders. */
+  private List<Node> likelySources(CatalogState state, CopyId shard, List<String> sealers) {
+    return Stream.concat(
+            sealers.stream().map(state.nodes()::get).filter(Objects::nonNull),
+            Peers.holders(state, shard).stream())
+        .filter(node -> !node.name().equals(self()))
+        .distinct()
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   private boolean seemsUp(String name) {

@@ -21,6 +21,7 @@ import io.isochron.host.follow.Deletions;
 import io.isochron.host.follow.FollowedLog;
 import io.isochron.memorycatalog.MemoryLog;
 import io.isochron.nodeapi.DerivedStreams;
+import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.StageCalls;
 import io.isochron.nodeapi.StagedChunk;
@@ -278,6 +279,7 @@ class StageServerTest {
               _ ->
                   CompletableFuture.completedFuture(
                       new StageCalls.Chunks(WRITE, List.of(chunk(0)))));
+          HealthCalls.answerPings(here.peer, here.catalog);
           Stages stages = here.start(disk);
           StageFetcher fetcher =
               new StageFetcher(new Peers(here.catalog, here.network, here.clock), stages);

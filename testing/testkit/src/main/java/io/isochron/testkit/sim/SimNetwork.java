@@ -7,6 +7,7 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class SimNetwork {
 
   private final Map<String, Endpoint> endpoints = new HashMap<>();
   private final Set<Link> cut = new HashSet<>();
+  private Set<String> lossy = Set.of();
   private double faultRate;
   private Tap tap = (_, _, _, _) -> {};
 
@@ -68,6 +70,13 @@ public final class SimNetwork {
     cut.add(new Link(from, to));
   }
 
+  /**
+   * Loses half of what passes between some addresses and the others, in place of any earlier ones.
+   */
+  public void loseHalfOf(Collection<String> addresses) {
+    lossy = Set.copyOf(addresses);
+  }
+
   public void heal() {
     cut.clear();
   }
@@ -77,7 +86,9 @@ public final class SimNetwork {
   }
 
   private void send(String from, String to, Runnable arrival) {
-    if (cut.contains(new Link(from, to)) || happens()) {
+    if (cut.contains(new Link(from, to))
+        || happens()
+        || lossy.contains(from) != lossy.contains(to) && world.random().nextBoolean()) {
       return;
     }
     for (int copies = happens() ? 2 : 1; copies > 0; copies--) {

@@ -32,7 +32,7 @@ public final class DiskImage implements AutoCloseable {
     mount();
   }
 
-  private static String quoted(Path path) {
+  static String quoted(Path path) {
     return "'" + path.toString().replace("'", "'\\''") + "'";
   }
 
