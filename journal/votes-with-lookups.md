@@ -30,6 +30,9 @@ On the full benchmark and a calm host, 1a186964 gained far less: 261 to 278 µs 
 Round trips are shorter there, so fewer reads share a look, and the gateways had taken over the leader's work. We suspect too that they stayed on two loops, since any one busy span kept the second.
 Loops are now given up by the mean of a second. That was not timed.
 
+On three machines of two cores, with 5,000 reads a second and one run each, p99 in four deltas was 11, 5.7, 5.2 and 6.1 ms against 40, 9.8, 11 and 13. That includes other changes of the same day.
+One host, flat out, did 53,000 to 86,000 a second against 49,000 to 82,000, in two runs each.
+
 ## The design
 
 A look is an ordinary call, `catalog.look`, made at the end of the loop's turn on the link that has a lookup waiting. It shares that write, TLS record and wake-up, and so does its reply.
