@@ -16,6 +16,9 @@ The gate assumes that a disk may be old, and then only the dead member might hav
 
 The names in capitals are planted bugs of `MemoryModel`.
 
+Writes were back 4.0 and 5.9 s after the start on a small cluster, where the old code had none in 15 s, and 7 to 24 s after it under the fault test's workload. All of that was on cores with five to ten times too much work, and
+a third of it is the JVM's start. It has not been timed on a quiet machine.
+
 ## What we had wrong at first
 
 - **That the mark must match the member's own disk.** A leader counts a follower's acknowledgement before its own write, so a kill can leave its disk behind its mark. Any log that reaches the mark will do,
@@ -43,4 +46,4 @@ Only three become two. Five survive a death and a restart already, and going bac
 ## `cluster recover`
 
 For a machine that is off, a plan and its run waited three times 5 s for the member, and three times 15 s for its engine nodes. The run now waits only for the plan's members, and a member's machine on which nothing answers or refuses in 3 s counts as off.
-By those timers that is 19 s in place of 60.
+By those timers that is 19 s in place of 60. With killed processes, which refuse at once, a local cluster took 20 s in place of 24, its restart included.

@@ -35,7 +35,7 @@ import java.util.function.Supplier;
  * other nodes. With an empty folder it waits for a bootstrap, or for a member that has the catalog.
  */
 public final class CatalogMember implements AutoCloseable {
-  private static final Duration PARTING = Duration.ofSeconds(5);
+  private static final Duration PARTING = Duration.ofSeconds(10);
 
   private final MemberSettings settings;
   private final Network network;
@@ -191,7 +191,7 @@ public final class CatalogMember implements AutoCloseable {
     return exports.offer(Codec.versioned(RaftImage.class).encode(lifecycle.image()));
   }
 
-  /** As the process ends. It eases the next start, and waits a few seconds at most. */
+  /** As the process ends. It eases the next start, and seldom takes long. */
   public void part() {
     scheduler.awaitDone(scheduler.spawn(Futures.asSupplier(lifecycle::part)), PARTING);
   }

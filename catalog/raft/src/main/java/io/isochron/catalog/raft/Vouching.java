@@ -127,7 +127,11 @@ final class Vouching {
    */
   Set<String> keepersFor(RatisLog log, Run run) {
     Voters voters = log.voters();
-    Map<String, MemberStatus> others = peers.askAll(voters.all().values(), MemberMethods.STATUS);
+    Map<String, MemberStatus> others = new TreeMap<>();
+    // A survivor that is only slow is worth a wait.
+    for (int tries = 0; tries < MOST_TRIES && 2 * others.size() <= voters.all().size(); tries++) {
+      others.putAll(peers.askAll(voters.all().values(), MemberMethods.STATUS));
+    }
     others.values().removeIf(it -> it.name().equals(log.name()));
     Set<String> answering = others.values().stream().map(MemberStatus::name).collect(toSet());
     boolean allVouch =
