@@ -72,7 +72,7 @@ final class SegmentDraft {
       return original;
     }
     Sheet added = sheet.onHeap();
-    original.stamps().add(added);
+    original.stamps().add(added, ended);
     return original.with(added, ended);
   }
 }

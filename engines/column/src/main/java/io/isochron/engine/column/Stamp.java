@@ -49,9 +49,23 @@ record Stamp(long delta, int count, byte[] bytes, int from, int to) {
     out.write(bytes, from, to - from);
   }
 
+  /** Sets the bit of each row, among words from one on. {@code room} has a place for each. */
+  void mark(long[] words, int start, long[] room) {
+    gaps(room);
+    long row = (long) Long.SIZE * start - 1;
+    for (int i = 0; i < count; i++) {
+      row += room[i];
+      words[(int) (row >>> 6)] |= 1L << row;
+    }
+  }
+
+  private void gaps(long[] gaps) {
+    PackedVector.wrap(new ByteSource(bytes, from, to), count, false).longs(gaps);
+  }
+
   /** Writes its {@link #count} rows to the start of an array. */
   void rows(long[] rows) {
-    PackedVector.wrap(new ByteSource(bytes, from, to), count, false).longs(rows);
+    gaps(rows);
     rows[0]--;
     for (int i = 1; i < count; i++) {
       rows[i] += rows[i - 1];

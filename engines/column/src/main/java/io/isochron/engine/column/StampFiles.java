@@ -124,7 +124,7 @@ record StampFiles(FileSet<?> files) {
   private static Segment load(Segment segment, Sheet sheet) {
     Stamps stamps = segment.stamps();
     stamps.saved(Math.max(segment.lastDelta(), sheet.lastDelta), _ -> false, sheet);
-    return segment.with(sheet, stamps.mark(sheet));
+    return segment.with(sheet, stamps.mark(sheet, segment.run().rows()));
   }
 
   /** A file's sheets, by the numbers of their segments. */

@@ -80,8 +80,8 @@ final class Stamps {
     return kept;
   }
 
-  /** Takes in a sheet on the heap, of rows that had not ended. */
-  void add(Sheet sheet) {
+  /** Takes in a sheet on the heap, of so many rows that had not ended. */
+  void add(Sheet sheet, long rowCount) {
     synchronized (this) {
       List<Sheet> all = new ArrayList<>(sheets);
       Sheet newest = sheet;
@@ -94,16 +94,16 @@ final class Stamps {
       all.add(newest);
       keep(all);
     }
-    mark(sheet);
+    mark(sheet, rowCount);
   }
 
-  /** Sets the bits of a sheet that it has been given, and returns how many were clear. */
-  long mark(Sheet sheet) {
+  /** Sets the bits of a sheet that it has been given, of at most so many rows. Counts them. */
+  long mark(Sheet sheet, long rowCount) {
     Bits all = bits;
     all = all != null ? all : allocate();
     VarHandle.releaseFence();
     long[] words = all.words;
-    long[] rows = new long[Batch.ROWS];
+    long[] rows = new long[(int) Math.min(Batch.ROWS, rowCount)];
     long[] count = {0};
     Sheet.Cursor cursor = sheet.new Cursor();
     for (int chunk : sheet.chunks()) {
@@ -111,10 +111,7 @@ final class Stamps {
       cursor.forEach(
           chunk,
           stamp -> {
-            stamp.rows(rows);
-            for (int i = 0; i < stamp.count(); i++) {
-              words[start + (int) (rows[i] >>> 6)] |= 1L << rows[i];
-            }
+            stamp.mark(words, start, rows);
             count[0] += stamp.count();
           });
     }

@@ -32,6 +32,7 @@ public final class ColumnChunk {
   private final Map<Integer, ColumnEntry> directory = new HashMap<>();
   private @Nullable ByteSource unread;
   private int lastId = -1;
+  @Nullable ColumnEntry keyEntry;
   private @Nullable PackedVector packedKeys;
   private int expandedKeyBytes;
   private @Nullable BytesVector keys;
@@ -85,16 +86,23 @@ public final class ColumnChunk {
 
   public PackedVector packedKeys() {
     if (packedKeys == null) {
-      ColumnEntry entry = requireNonNull(entry(ColumnIds.KEY));
+      ColumnEntry entry = keyEntry();
       expandedKeyBytes = entry.expandedLength();
       packedKeys = open(entry);
     }
     return packedKeys;
   }
 
+  ColumnEntry keyEntry() {
+    if (keyEntry == null) {
+      keyEntry = requireNonNull(entry(ColumnIds.KEY));
+    }
+    return keyEntry;
+  }
+
   /** What a read of its keys takes. */
   int keyBytes() {
-    return requireNonNull(entry(ColumnIds.KEY)).block().length();
+    return keyEntry().block().length();
   }
 
   int unreadKeyBytes() {
@@ -103,7 +111,7 @@ public final class ColumnChunk {
 
   /** For a chunk in a file. Null if single keys cannot be read there. */
   @Nullable KeysInFile keysInFile() {
-    ColumnEntry entry = requireNonNull(entry(ColumnIds.KEY));
+    ColumnEntry entry = keyEntry();
     return entry.expandedLength() > 0 ? null : packedKeys().inFile(entry.block().position());
   }
 

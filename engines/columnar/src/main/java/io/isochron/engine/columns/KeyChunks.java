@@ -7,6 +7,9 @@ public final class KeyChunks {
   /** Keys that fall in chunks this close together are quicker sought by reading all between. */
   private static final int NEAR_CHUNKS = 8;
 
+  /** Asking ahead costs more than a smaller run's few reads, which the system foresees anyway. */
+  private static final int FEWEST_PREFETCHED = 256;
+
   final Run run;
 
   // Neighbouring batches of keys often fall in the same chunk.
@@ -16,6 +19,7 @@ public final class KeyChunks {
 
   public KeyChunks(Run run) {
     this.run = run;
+    prefetchedTo = run.chunks().size() < FEWEST_PREFETCHED ? Integer.MAX_VALUE : 0;
   }
 
   ColumnChunk open(int index) {
@@ -24,7 +28,7 @@ public final class KeyChunks {
         prefetchedTo = run.prefetchKeys(index);
       }
       lastIndex = index;
-      lastChunk = run.chunk(index, lastChunk);
+      lastChunk = run.chunkForKeys(index, lastChunk);
     }
     return lastChunk;
   }

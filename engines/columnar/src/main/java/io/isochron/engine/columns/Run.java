@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * checkpoint moves it to a file, which leaves every row where it was. Thread-safe.
  */
 public final class Run {
-  /** About what a chunk's summary takes on the heap, less its keys. */
-  private static final int SUMMARY_BYTES = 200;
+  /** About what a chunk's summary and key entry take on the heap, less its keys. */
+  private static final int SUMMARY_BYTES = 300;
 
   /** More than this between two directories is taken to be other columns, and not just keys. */
   private static final int LARGEST_KEY_BYTES = 96 << 10;
@@ -34,9 +34,20 @@ public final class Run {
    *
    * @param number of its file; 0, with no {@code file}, in memory
    * @param heldBytes the memory that its blocks take
+   * @param keyEntries where each chunk's keys are, once a search has read that. Threads may race to
+   *     fill it in.
    */
   record Place(
-      RunIndex index, Blocks blocks, long number, @Nullable BlockReader file, long heldBytes) {
+      RunIndex index,
+      Blocks blocks,
+      long number,
+      @Nullable BlockReader file,
+      long heldBytes,
+      @Nullable ColumnEntry[] keyEntries) {
+    Place(RunIndex index, Blocks blocks, long number, @Nullable BlockReader file, long heldBytes) {
+      this(index, blocks, number, file, heldBytes, new ColumnEntry[index.chunks().size()]);
+    }
+
     long memoryBytes() {
       long bytes = heldBytes;
       for (ChunkSummary chunk : index.chunks()) {
@@ -100,6 +111,20 @@ public final class Run {
     Place current = place;
     ChunkSummary summary = current.index().chunks().get(index);
     return new ColumnChunk(summary, current.blocks(), compression, spent);
+  }
+
+  /** The same for a search of its keys, which after the first need not read its directory. */
+  ColumnChunk chunkForKeys(int index, @Nullable ColumnChunk spent) {
+    Place current = place;
+    ChunkSummary summary = current.index().chunks().get(index);
+    ColumnChunk chunk = new ColumnChunk(summary, current.blocks(), compression, spent);
+    ColumnEntry known = current.keyEntries()[index];
+    if (known == null) {
+      current.keyEntries()[index] = chunk.keyEntry();
+    } else {
+      chunk.keyEntry = known;
+    }
+    return chunk;
   }
 
   /**
