@@ -10,8 +10,10 @@ import io.isochron.coordinator.capacity.Room;
 import io.isochron.engine.CopyId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -115,6 +117,9 @@ final class Balance {
     private final List<Node> ready;
     private final List<Node> belowShare;
 
+    /** Holders from which no copy could go anywhere. Most of a table's shards lie alike. */
+    private final Set<List<String>> barren = new HashSet<>();
+
     Offer(int table, Aim aim) {
       this.aim = aim;
       this.table = table;
@@ -129,6 +134,9 @@ final class Balance {
     }
 
     Optional<Command.Move> moveOf(Settled shard) {
+      if (!barren.add(shard.holders())) {
+        return Optional.empty();
+      }
       List<Node> holders = placement.nodes(shard.holders());
       for (Node from : holders) {
         if (from.role().equals(engine) && placement.isUsable(from)) {
@@ -139,9 +147,12 @@ final class Balance {
                 case SHARES, GAPS ->
                     receivers(holders, from).map(to -> List.of(new Shift(from, to)));
               };
-          Optional<List<Shift>> chosen = options.filter(it -> isPossible(shard, it)).findFirst();
-          if (chosen.isPresent()) {
-            return chosen.map(it -> begin(shard, it));
+          for (var each = options.iterator(); each.hasNext(); ) {
+            List<Shift> option = each.next();
+            if (isPossible(shard, option)) {
+              return Optional.of(begin(shard, option));
+            }
+            barren.remove(shard.holders()); // A smaller shard may fit.
           }
         }
       }
