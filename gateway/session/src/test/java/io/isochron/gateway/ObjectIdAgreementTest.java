@@ -61,6 +61,18 @@ class ObjectIdAgreementTest extends GatewayTest {
       SELECT r FROM (VALUES ('text'::regtype), ('boolean'), ('bigint')) v (r) ORDER BY r
       SELECT '#t'::regclass IN ('#t', 'pg_class'), '23'::text::regtype, '-'::regclass::oid
       SELECT 0::regproc, 0::regrole, 0::regnamespace, 'now'::regproc, ARRAY['now'::regproc]
+      SELECT 'NOW'::regproc, '"now"'::regproc, 'pg_catalog.array_in'::regproc, '-'::regproc
+      SELECT 'nosuch'::regproc
+      SELECT 'nosuchin'::regproc
+      SELECT 'public.now'::regproc
+      SELECT n::regproc FROM (VALUES ('now'), ('nosuch')) v (n)
+      SELECT typinput::regproc, typsend::regproc FROM pg_type WHERE typname IN ('int4', 'uuid', '_text') ORDER BY typname
+      SELECT count(typinput::regproc::text || typsend::regproc::text) = count(*) FROM (SELECT typinput::text, typsend::text FROM pg_type WHERE typname IN ('name', 'numeric', 'jsonb')) t
+      SELECT 'nosuch'::regnamespace
+      SELECT to_regclass('a b'), to_regclass(''), to_regclass('select'), to_regclass('"a')
+      SELECT 'a b'::regclass
+      CREATE TABLE "default" (k INT); SELECT 'default'::regclass, to_regclass('DEFAULT'), 'public.default'::regclass
+      DROP TABLE "default"
       """;
 
   @Test

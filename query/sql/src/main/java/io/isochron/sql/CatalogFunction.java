@@ -22,6 +22,8 @@ public enum CatalogFunction {
   REGTYPEIN(BIGINT, 1, TEXT),
   REGNAMESPACEIN(BIGINT, 1, TEXT),
   REGROLEIN(BIGINT, 1, TEXT),
+  /** Functions have no oids, so this one only checks a name and gives its usual spelling. */
+  REGPROCIN(TEXT, 1, TEXT),
   /** And from an oid to a name. */
   REGCLASSOUT(TEXT, 1, BIGINT),
   REGTYPEOUT(TEXT, 1, BIGINT),

@@ -7,17 +7,21 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.executor.function.Functions;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgvalues.PgTypes;
 import io.isochron.sql.CatalogFunction;
+import io.isochron.sql.LockFunction;
+import io.isochron.sql.SessionFunction;
+import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.lex.TypeNames;
 import io.isochron.sql.lex.UserTypes;
 import io.isochron.sql.statement.Source;
 import io.isochron.sql.statement.Statement;
-import io.isochron.sql.statement.Statements;
+import io.isochron.sql.statement.TableName;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -53,17 +57,17 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
     }
     return switch (function) {
       case REGCLASSIN ->
-          relation(text)
+          relation(requireName(text))
               .orElseThrow(
                   () -> SqlState.UNDEFINED_TABLE.error("relation \"" + text + "\" does not exist"));
-      case TO_REGCLASS -> relation(text).orElse(null);
-
+      case TO_REGCLASS -> nameIn(text).flatMap(this::relation).orElse(null);
+      case REGPROCIN -> text.matches("-|\\d+") ? text.replaceFirst("^0$", "-") : function(text);
       case TO_REGTYPE -> typeOidIfAny(text);
       case REGTYPEIN -> typeOid(text);
       case REGNAMESPACEIN ->
           Optional.ofNullable(objects.get().schemas().get(parse(text, Tokens::name)))
               .orElseThrow(
-                  () -> SqlState.UNDEFINED_OBJECT.error("schema \"" + text + "\" does not exist"));
+                  () -> SqlState.UNDEFINED_SCHEMA.error("schema \"" + text + "\" does not exist"));
       case REGROLEIN ->
           objects
               .get()
@@ -204,8 +208,40 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
     return Math.round(size) + " " + units.get(unit);
   }
 
-  private Optional<Long> relation(String name) {
-    return objects.get().find(parse(name, Statements::tableName)).map(CatalogRelation::oid);
+  private Optional<Long> relation(TableName name) {
+    return objects.get().find(name).map(CatalogRelation::oid);
+  }
+
+  /** In a string, a keyword is a name too. */
+  private static Optional<TableName> nameIn(String text) {
+    try {
+      return Optional.of(VolatileCalls.nameIn(text));
+    } catch (IsochronException e) {
+      if (e.state() != SqlState.SYNTAX_ERROR) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private static TableName requireName(String text) {
+    return nameIn(text).orElseThrow(() -> SqlState.INVALID_NAME.error("invalid name syntax"));
+  }
+
+  private String function(String text) {
+    TableName written = requireName(text);
+    String name = written.name();
+    boolean isKnown =
+        Functions.has(name)
+            || SessionFunction.named(name).isPresent()
+            || VolatileFunction.named(name).isPresent()
+            || CatalogFunction.named(name).isPresent()
+            || LockFunction.named(name).isPresent()
+            || CatalogTypes.convertsValues(name);
+    if (!isKnown || written.schema() != null && !written.schema().equals("pg_catalog")) {
+      throw SqlState.UNDEFINED_FUNCTION.error("function \"" + text + "\" does not exist");
+    }
+    return name;
   }
 
   private DefinitionTexts texts() {

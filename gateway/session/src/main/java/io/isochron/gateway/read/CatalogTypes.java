@@ -30,6 +30,16 @@ record CatalogTypes(CatalogObjects objects) {
         .flatMap(it -> it);
   }
 
+  /** Whether this is a type's input or output function, by which drivers tell kinds of type. */
+  static boolean convertsValues(String function) {
+    String stem = function.replaceFirst("_?(in|out|recv|send)$", "");
+    return !stem.equals(function)
+        && Stream.concat(
+                Stream.of("array", "domain", "enum", "name", "range", "record"),
+                PgTypes.ALL.stream().map(PgTypes::name))
+            .anyMatch(stem::equals);
+  }
+
   private Stream<UserType> enums() {
     return objects.state().types().values().stream();
   }

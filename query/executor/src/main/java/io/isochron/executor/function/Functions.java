@@ -152,6 +152,11 @@ public final class Functions {
     return call(name, List.of(arguments));
   }
 
+  /** Whether it has a function or an aggregate of this name. */
+  public static boolean has(String name) {
+    return !OVERLOADS.signatures(name).isEmpty() || generic(name) != null || isAggregate(name);
+  }
+
   /** How a resolved call is computed. */
   public static Kernel kernel(Expr.Call call) {
     Kernel generic = generic(call.name());

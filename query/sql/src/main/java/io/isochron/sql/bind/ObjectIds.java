@@ -1,7 +1,6 @@
 package io.isochron.sql.bind;
 
 import io.isochron.core.schema.DataType;
-import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
@@ -26,11 +25,7 @@ final class ObjectIds {
       return Exprs.cast(operand, DataType.objectId(type));
     }
     Expr name = Exprs.cast(ObjectIdCasts.oids(operand), DataType.TEXT);
-    return Functions.call(
-        "regexp_replace",
-        Functions.call("replace", name, Exprs.untyped("pg_catalog."), Exprs.untyped("")),
-        Exprs.untyped("^0$"),
-        Exprs.untyped("-"));
+    return new Expr.SessionCall(CatalogFunction.REGPROCIN.sqlName(), List.of(name), DataType.TEXT);
   }
 
   /** The type's name, if a node is a cast to one of those types. */
