@@ -12,3 +12,14 @@ Comparing with PostgreSQL showed two more rules under `ORDER BY`. A volatile key
 **Test.** `DrawOrderAgreementTest`.
 
 **Cost.** A log entry for each such call and row, unless the sequence has a `CACHE`.
+
+## Its siblings in an INSERT
+
+| Statement | What was wrong | Fix |
+| --- | --- | --- |
+| One row of `VALUES` with a `nextval` or `setval` | Its own calls came first, in the order of the list. PostgreSQL follows the table's columns | `SharedNumbers` moves the defaults among the values. Such a key no longer counts as generated, so a shared write refuses it |
+| Two defaults of one sequence | A column at a time, the key first | `SharedDefaults` draws for all the rows at once and deals the numbers out. Taking turns would have cost a load two log entries a row |
+| `ON CONFLICT (key) DO UPDATE` | Its join read all proposed rows first | In a run that takes turns, a left join on a table's key goes a row at a time. That also lifts the refusal of `currval` there |
+| `ON CONFLICT (unique) DO UPDATE` | The calls in its `SET` were not listed, so `currval` gave the last row's number | They are listed |
+
+The last two cost a lookup for each row, and a log entry for each call unless the sequence has a `CACHE`. Refusing was the other option, but a version column with `nextval` in both places is a common design.

@@ -12,7 +12,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queued changes share their work, and still take effect in their order. */
 class BatchesTest extends GatewayTest {
@@ -90,6 +91,47 @@ class BatchesTest extends GatewayTest {
   }
 
   @Test
+  void anUpdateOnConflictRefersOnlyToTheRowOfAnEarlierStatement() throws SQLException {
+    one.run("CREATE TABLE #h (id INT PRIMARY KEY, u INT UNIQUE, up INT REFERENCES #h)");
+    one.run("INSERT INTO #h VALUES (1, 1, 1)");
+    String form = "INSERT INTO #h VALUES (%s) ON CONFLICT (u) DO UPDATE SET up = excluded.up;";
+    String child = form.formatted("9, 1, 2");
+    String parent = form.formatted("2, 2, NULL");
+    one.refuses(SqlState.FOREIGN_KEY_VIOLATION, child + parent);
+    one.run(parent + child);
+    assertThat(one.run("SELECT * FROM #h ORDER BY id")).isEqualTo("1,1,2;2,2,null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO # SELECT id + 1, name, n + 1 FROM # WHERE id = ? + 1",
+        "UPSERT INTO # SELECT id + 1, name, n + 1 FROM # WHERE id = ? + 1",
+        "INSERT INTO # SELECT id + 1, name, n + 1 FROM # WHERE id = ? + 1 ON CONFLICT DO NOTHING",
+        "UPSERT INTO # SELECT k + 1, name, coalesce(n, 0) + 1 FROM (VALUES (?::bigint + 1)) v (k) LEFT JOIN # ON id = k"
+      })
+  void anInsertReadsTheRowOfTheRunBefore(String sql) throws SQLException {
+    batch(sql, 50);
+    assertThat(one.run("SELECT count(*), max(n) FROM #")).isEqualTo("52,70");
+  }
+
+  @Test
+  void eachRunHasALaterClockThanTheOneBefore() throws SQLException {
+    one.run("CREATE TABLE #e (k INT PRIMARY KEY, at TIMESTAMPTZ DEFAULT clock_timestamp())");
+    batch("INSERT INTO #e (k) VALUES (?)", RUNS);
+    batch("INSERT INTO #e VALUES (-?, clock_timestamp())", RUNS);
+    assertThat(one.run("SELECT count(DISTINCT at) FROM #e")).isEqualTo("" + 2 * RUNS);
+  }
+
+  @Test
+  void lastvalIsThatOfTheLastRun() throws SQLException {
+    one.run("CREATE TABLE #s (k INT PRIMARY KEY, a SERIAL, b SERIAL)");
+    one.run("INSERT INTO #s VALUES (1, 0, 0); SELECT setval('#s_b_seq', 100)");
+    String form = "INSERT INTO #s (k, b) VALUES (%d, 0) ON CONFLICT (k) DO UPDATE SET b = DEFAULT;";
+    assertThat(one.run(form.formatted(1) + form.formatted(2) + "SELECT lastval()")).isEqualTo("2");
+  }
+
+  @Test
   void theRunThatFailsHasItsOwnNumberAndALaterStatementGetsNoneFromBeforeIt() throws SQLException {
     one.run("CREATE TABLE #s (id SERIAL PRIMARY KEY, v INT CHECK (v <> 70))");
     assertThat(Sql.refused(SqlState.CHECK_VIOLATION, () -> two.run(inserts(100))).getDetail())
@@ -126,9 +168,6 @@ class BatchesTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a row's own calls come before those of its defaults",
-      withExceptions = AssertionError.class)
   void aRowDrawsItsNumbersInTheOrderOfItsColumns() throws SQLException {
     one.run("CREATE TABLE #s (id SERIAL PRIMARY KEY, v INT)");
     assertThat(one.run("INSERT INTO #s (v) VALUES (nextval('#s_id_seq')) RETURNING *"))

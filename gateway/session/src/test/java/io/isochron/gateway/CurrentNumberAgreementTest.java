@@ -162,8 +162,7 @@ class CurrentNumberAgreementTest extends GatewayTest {
         List.of(
             "SELECT n, currval('#s') FROM #v JOIN #r ON a = g",
             "SELECT sum(nextval('#s')) OVER (ORDER BY a), lastval() FROM #r",
-            "INSERT INTO #d (id) SELECT n FROM #v JOIN #r ON a = g",
-            "INSERT INTO #t (v) VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET v = 0 RETURNING currval('#s')")) {
+            "INSERT INTO #d (id) SELECT n FROM #v JOIN #r ON a = g")) {
       one.refuses(SqlState.NOT_SUPPORTED, statement);
     }
     assertThat(one.run("SELECT count(*) FROM (TABLE #t UNION ALL TABLE #d) x")).isEqualTo("0");

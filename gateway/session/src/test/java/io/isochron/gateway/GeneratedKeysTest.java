@@ -107,6 +107,7 @@ class GeneratedKeysTest extends GatewayTest {
   @Test
   void aStatementThatDrawsANumberTwiceIsRefused() throws SQLException {
     one.run("CREATE TABLE #s (id BIGSERIAL PRIMARY KEY, n BIGINT) WITH (shards = 2)");
+    one.run("ALTER SEQUENCE #s_id_seq CACHE 1000"); // Beside a setval, each row draws by itself.
     String fill =
         "UPSERT INTO #s (n) SELECT CASE WHEN i = 40000 THEN setval('#s_id_seq', %d) END FROM generate_series(1, 60000) i";
     one.refuses(SqlState.UNIQUE_VIOLATION, fill.formatted(5));

@@ -49,6 +49,7 @@ final class RandomBatches {
           "INSERT INTO #_t AS t VALUES (K, U, V, P) ON CONFLICT (k) DO UPDATE SET u = excluded.u WHERE t.v > V RETURNING *",
           "UPSERT INTO #_t VALUES (K, U, V, P)",
           "UPSERT INTO #_t (k, v) VALUES (K, V)",
+          "INSERT INTO #_t (k, v) SELECT K, v FROM #_t WHERE k = K ON CONFLICT DO NOTHING",
           "UPDATE #_t SET v = v + V WHERE k = K",
           "UPDATE #_t SET v = v + 1 WHERE k = K AND v > V RETURNING k, v",
           "UPDATE #_t SET u = U WHERE k = K",

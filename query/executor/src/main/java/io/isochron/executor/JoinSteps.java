@@ -10,14 +10,18 @@ import io.isochron.executor.operator.Joiner;
 import io.isochron.executor.order.JoinGraph;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Plan;
+import io.isochron.executor.plan.ScanColumn;
+import io.isochron.executor.plan.TableRef;
+import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.RowErrors;
+import io.isochron.executor.rows.Rows;
 import io.isochron.executor.scan.KeyFilter;
 import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
 import io.isochron.executor.scan.WantedKeys;
 import io.isochron.executor.value.ValueOrder;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -65,9 +69,13 @@ final class JoinSteps {
   private final Joiner joiner;
   private final Externals externals;
 
+  /** Whether it joins a left row at a time in a run that {@link Run#takesTurns}. */
+  private final boolean takesTurns;
+
   private JoinSteps(Plan.Join join) {
     condition = JoinCondition.of(join);
     joiner = new Joiner(join, condition);
+    takesTurns = canTakeTurns(join) && !SequenceCalls.in(join.left()).isEmpty();
     externals =
         Externals.of(
             Stream.of(condition.leftKeys(), condition.rightKeys(), condition.residual())
@@ -91,6 +99,26 @@ final class JoinSteps {
                 && left.sharesShard(condition.leftKeys(), right, condition.rightKeys())
             ? left.shardCount()
             : 1;
+  }
+
+  /** Whether it only adds to each left row that of its key, as for ON CONFLICT DO UPDATE. */
+  static boolean canTakeTurns(Plan.Join join) {
+    if (join.kind() != Plan.JoinKind.LEFT || !(join.right() instanceof Plan.TableScan scan)) {
+      return false;
+    }
+    JoinCondition condition = JoinCondition.of(join);
+    List<Integer> key = scan.table().schema().keyIds();
+    List<Integer> compared = new ArrayList<>();
+    for (Expr each : condition.rightKeys()) {
+      if (each instanceof Expr.Input input
+          && scan.columns().get(input.index()) instanceof ScanColumn.Stored stored) {
+        compared.add(stored.id());
+      }
+    }
+    return scan.table().period() == TableRef.Period.CURRENT
+        && condition.matchesNull().isEmpty()
+        && condition.residual().isEmpty()
+        && compared.containsAll(key);
   }
 
   static Step of(Plan.Join join) {
@@ -140,11 +168,29 @@ final class JoinSteps {
   }
 
   private Parts start(Run run) {
+    Step left = sides.getFirst().step;
+    if (!takesTurns || !run.takesTurns()) {
+      return start(run, left);
+    }
+    RowCursor rows = Cursors.singly(run.open(left));
+    RowCursor joined =
+        Cursors.inTurn(
+            () -> {
+              Rows row = rows.next();
+              return row == null
+                  ? null
+                  : start(run, Step.serial("Row", List.of(), _ -> RowCursor.of(row))).gather(run);
+            });
+    return Parts.of(joined.onClose(rows::close));
+  }
+
+  private Parts start(Run run, Step left) {
     return run.evaluating(
         externals,
         task -> {
-          Lookahead[] inputs = new Lookahead[2];
-          Arrays.setAll(inputs, i -> Steps.lookahead(run, task, sides.get(i).step));
+          Lookahead[] inputs = {
+            Steps.lookahead(run, task, left), Steps.lookahead(run, task, sides.getLast().step)
+          };
           return Parts.lazy(() -> join(inputs, run, task))
               .onClose(() -> Stream.of(inputs).forEach(Lookahead::close));
         });

@@ -52,7 +52,8 @@ public final class SequenceCalls {
 
   private static boolean readsAhead(Plan plan) {
     return switch (plan) {
-      case Plan.Join _, Plan.Once _, Plan.Recursive _ -> true;
+      case Plan.Join it -> !JoinSteps.canTakeTurns(it);
+      case Plan.Once _, Plan.Recursive _ -> true;
       case Plan.SetOperation it -> it.operator() != Plan.SetOperator.UNION || !it.all();
       default -> false;
     };

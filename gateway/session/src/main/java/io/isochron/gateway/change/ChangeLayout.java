@@ -76,7 +76,7 @@ public final class ChangeLayout implements WholeRows {
   /** The columns whose defaults are computed with a generated key, and then count as named. */
   private final List<Column> drawnWithKey;
 
-  /** Held while defaults are computed that may read each other's numbers; null if none may. */
+  /** Held while defaults are computed that may share a sequence; null if none may. */
   private final @Nullable ReentrantLock drawing;
 
   private final int[] omittedIds;
@@ -106,7 +106,7 @@ public final class ChangeLayout implements WholeRows {
             : schema.columns().stream()
                 .filter(it -> !given.contains(it) && isComputed(it.id()))
                 .toList();
-    drawing = computed.stream().anyMatch(this::mayReadNumber) ? new ReentrantLock() : null;
+    drawing = SharedDefaults.mayShare(schema, computed) ? new ReentrantLock() : null;
     drawnWithKey = drawing != null && generatesKeys() ? computed : List.of();
     omitted =
         schema.columns().stream()
@@ -190,21 +190,15 @@ public final class ChangeLayout implements WholeRows {
     return SequenceCalls.in(computed);
   }
 
-  private boolean mayReadNumber(Column column) {
-    return VolatileFunction.mayBeCalledBy(
-        VolatileFunction.READING, requireNonNull(schema.defaults().get(column.id())));
-  }
-
   /** The defaults of some columns, which each row takes in their order. */
   private IntFunction<Vector> defaultsTogether(List<Column> columns, int rows) {
     requireNonNull(drawing).lock();
     try {
       Rows values =
-          Expressions.compute(
+          SharedDefaults.compute(
               requireNonNull(session),
               columns.stream().map(this::defaultExpression).toList(),
-              List.of(),
-              new Rows(rows));
+              rows);
       return id -> values.column(columns.indexOf(schema.column(id)));
     } finally {
       drawing.unlock();

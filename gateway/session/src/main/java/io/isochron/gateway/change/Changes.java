@@ -12,7 +12,9 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import io.isochron.executor.Query;
+import io.isochron.executor.SequenceCalls;
 import io.isochron.executor.context.SequenceCall;
+import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.RowCursor;
@@ -351,6 +353,10 @@ public final class Changes {
 
   static List<SequenceCall> sequenceCalls(CompiledPlan plan) {
     List<SequenceCall> calls = new ArrayList<>(plan.query().sequenceCalls());
+    Plan merge = ((Planned.Change) plan.planned()).arbiters().merge();
+    if (merge != null) {
+      calls.addAll(SequenceCalls.in(merge));
+    }
     if (plan.returned() != null) {
       calls.addAll(plan.returned().sequenceCalls());
     }

@@ -21,9 +21,11 @@ final class RunOrder {
 
   /** A statement's foreign keys are checked at its end, when a later run may have mended them. */
   static boolean showsInForeignKeys(Planned.Change change, Table table, CatalogState state) {
+    // A merge writes its new rows ahead of those that it updates.
+    boolean keepsOrder = change.arbiters().merge() == null;
     if (table.schema().enforced(Constraint.ForeignKey.class).stream()
-        .anyMatch(
-            it -> it.parent() == table.id() && !ForwardReferences.canTell(table.schema(), it))) {
+        .filter(it -> it.parent() == table.id())
+        .anyMatch(it -> !keepsOrder || !ForwardReferences.canTell(table.schema(), it))) {
       return true;
     }
     boolean onlyAdds =
@@ -55,6 +57,16 @@ final class RunOrder {
             && !actions.contains(Constraint.Action.SET_NULL)
         || Reference.to(reference.child().id(), state.tables().values()).stream()
             .allMatch(it -> reachesOnlyOthers(it, state, reached));
+  }
+
+  /** Rows that get their defaults together may get one time, where each run would get a later. */
+  static boolean showsInClock(Planned.Change change, Table table) {
+    return table.schema().defaults().entrySet().stream()
+        .filter(it -> !change.columns().contains(table.schema().column(it.getKey())))
+        .anyMatch(
+            it ->
+                VolatileFunction.mayBeCalledBy(
+                    Set.of(VolatileFunction.CLOCK_TIMESTAMP), it.getValue()));
   }
 
   /** Numbers are drawn a column at a time, so each call must have a sequence to itself. */

@@ -9,7 +9,6 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
-import io.isochron.executor.SequenceCalls;
 import io.isochron.executor.context.SequenceCall;
 import io.isochron.executor.rows.KeyTable;
 import io.isochron.executor.rows.RowCursor;
@@ -107,11 +106,16 @@ public final class RunsTogether {
   private boolean mayGoTogether(RunsPlan plan, Table table, CatalogState state) {
     Planned.Change change = plan.runs().rest();
     List<SequenceCall> calls = new ArrayList<>(plan.first().sequenceCalls());
-    calls.addAll(Changes.sequenceCalls(plan.rest()));
-    if (change.arbiters().merge() != null) {
-      calls.addAll(SequenceCalls.in(change.arbiters().merge()));
+    List<SequenceCall> later = Changes.sequenceCalls(plan.rest());
+    calls.addAll(later);
+    // Only some runs make those, so lastval would not be that of the last.
+    if (change.conflict() != Planned.Conflict.REFUSE && !later.isEmpty() && calls.size() > 1) {
+      return false;
     }
     if (change.verb() != Statement.Verb.DELETE) {
+      if (RunOrder.showsInClock(change, table)) {
+        return false;
+      }
       calls.addAll(new ChangeLayout(table, change.columns(), session).sequenceCalls(true));
     }
     return !RunOrder.showsInNumbers(calls) && !RunOrder.showsInForeignKeys(change, table, state);

@@ -180,7 +180,7 @@ final class SequenceTurns {
         : rows > 1 && inTurn.contains(number)) {
       throw SqlState.NOT_SUPPORTED
           .error(
-              "%s() for several rows under a join, a window or ON CONFLICT DO UPDATE is not supported while another part of the statement uses that sequence"
+              "%s() for several rows under a join or a window is not supported while another part of the statement uses that sequence"
                   .formatted(call.name()))
           .with(
               IsochronException.Field.HINT,

@@ -193,10 +193,9 @@ public final class Changes {
     List<Integer> places = counted(targets, given);
     List<Column> counted = pick(targets, places);
     SharedNumbers numbers = new SharedNumbers(table.schema(), assignments, binding);
-    List<Column> columns =
-        isInsert() ? numbers.columnsOfValues(targets, counted, given.size()) : counted;
-    List<List<Expr>> rows =
-        given.stream().map(row -> numbers.row(columns, counted, pick(row, places))).toList();
+    List<List<Expr>> own = given.stream().map(row -> pick(row, places)).toList();
+    List<Column> columns = isInsert() ? numbers.columnsOfValues(targets, counted, own) : counted;
+    List<List<Expr>> rows = own.stream().map(row -> numbers.row(columns, counted, row)).toList();
     if (change.verb() == Statement.Verb.UPSERT) {
       drawnRows =
           IntStream.range(0, rows.size())

@@ -209,8 +209,10 @@ final class OnConflict {
       Relation offered,
       List<Expr> before,
       Expr isNew) {
-    List<Expr> after = assignments.set(update, before, new ExprBinder(queries, scope, "UPDATE"));
-    if (assignments.changed(before, after).stream().anyMatch(table.schema()::isKey)) {
+    // A DEFAULT here is another call than that of the proposed row.
+    Assignments own = new Assignments(table, queries.binding);
+    List<Expr> after = own.set(update, before, new ExprBinder(queries, scope, "UPDATE"));
+    if (own.changed(before, after).stream().anyMatch(table.schema()::isKey)) {
       throw SqlState.NOT_SUPPORTED.error(
           "ON CONFLICT cannot change a primary key; use UPDATE for that");
     }

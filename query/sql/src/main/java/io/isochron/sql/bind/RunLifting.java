@@ -35,7 +35,6 @@ public final class RunLifting {
                       VolatileFunction.NEXTVAL,
                       VolatileFunction.GEN_RANDOM_UUID,
                       VolatileFunction.RANDOM,
-                      VolatileFunction.CLOCK_TIMESTAMP,
                       VolatileFunction.SYS_NEW_ROW)
                   .map(VolatileFunction::sqlName),
               Stream.of(
@@ -120,12 +119,16 @@ public final class RunLifting {
           given(name, types);
       case Plan.Project(Plan input, List<Expr> columns) ->
           project(lift(input), input.types().size(), columns);
-      case Plan.Filter(Plan.TableScan scan, Expr condition) ->
+      // An INSERT's query may read one row and write another, which a later run reads.
+      case Plan.Filter(Plan.TableScan scan, Expr condition)
+          when change.verb() == Statement.Verb.UPDATE || change.verb() == Statement.Verb.DELETE ->
           new Plan.Filter(byKey(scan, condition), lift(condition, scan.types().size()));
       case Plan.Filter(Plan input, Expr condition) ->
           new Plan.Filter(lift(input), lift(condition, input.types().size()));
       case Plan.Join(Plan.JoinKind kind, Plan left, Plan.TableScan scan, Expr condition)
-          when kind == Plan.JoinKind.LEFT ->
+          when kind == Plan.JoinKind.LEFT
+              && change.conflict() == Planned.Conflict.UPDATE
+              && change.arbiters().key() ->
           besideRowOfKey(left, scan, condition);
       default -> impossible(plan);
     };

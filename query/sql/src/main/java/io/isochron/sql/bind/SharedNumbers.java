@@ -2,6 +2,7 @@ package io.isochron.sql.bind;
 
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
+import io.isochron.executor.SequenceCalls;
 import io.isochron.executor.plan.Expr;
 import io.isochron.sql.VolatileFunction;
 import java.util.List;
@@ -9,8 +10,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Puts an INSERT's defaults among its VALUES, where one may read the number that another draws for
- * the same row. The writer would else compute them after all of that row's values.
+ * Puts an INSERT's defaults among its VALUES, where their order decides which numbers a row draws
+ * or reads. The writer would else compute them after all of that row's values.
  */
 final class SharedNumbers {
   private final Schema schema;
@@ -33,10 +34,15 @@ final class SharedNumbers {
    * and for several that of the list, with the other defaults last.
    *
    * @param counted those of the targets whose given values count
+   * @param given their values
    */
-  List<Column> columnsOfValues(List<Column> targets, List<Column> counted, int rows) {
+  List<Column> columnsOfValues(List<Column> targets, List<Column> counted, List<List<Expr>> given) {
+    int rows = given.size();
     boolean isShared =
         draws && (reads || defaultsCall(VolatileFunction.READING))
+            || draws
+                && (rows == 1 || counted.size() < targets.size())
+                && given.stream().anyMatch(SharedNumbers::mayUseSequence)
             || reads && rows == 1 && defaultsCall(VolatileFunction.DRAWING);
     return isShared
         ? Stream.concat(rows == 1 ? Stream.empty() : targets.stream(), schema.columns().stream())
@@ -57,6 +63,10 @@ final class SharedNumbers {
                         ? given.get(counted.indexOf(it))
                         : assignments.defaultOf(it))
             .toList();
+  }
+
+  private static boolean mayUseSequence(List<Expr> row) {
+    return !SequenceCalls.in(row).isEmpty();
   }
 
   private boolean defaultsCall(Set<VolatileFunction> functions) {
