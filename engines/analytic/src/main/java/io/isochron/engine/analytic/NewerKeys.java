@@ -2,6 +2,8 @@ package io.isochron.engine.analytic;
 
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.bytes.Bytes;
+import io.isochron.core.bytes.Hash;
 import java.util.Arrays;
 import java.util.List;
 
@@ -25,6 +27,11 @@ final class NewerKeys {
   /** The part and the row of each slot's key, where fingerprints leave doubt. */
   private int[] places = new int[0];
 
+  /** For each slot, one of eight bits for each string whose search begins there. */
+  private byte[] filter = new byte[0];
+
+  private int[] passed = new int[0];
+
   /** Gives each row in the window the SINCE of the nearest newer row of its key as its SYS_TO. */
   void match(List<PartReader> newestFirst) {
     int oldest = newestFirst.size() - 1;
@@ -32,8 +39,10 @@ final class NewerKeys {
     boolean numbers = PartReader.commonNumberLength(newestFirst) > 0;
     for (int part = 0; part <= oldest; part++) {
       PartReader reader = newestFirst.get(part);
-      if (!numbers) {
-        matchStrings(newestFirst, part, part < oldest);
+      if (!numbers && part < oldest) {
+        exchangeStrings(newestFirst, part);
+      } else if (!numbers) {
+        probeStrings(newestFirst, reader);
       } else if (part < oldest) {
         exchangeNumbers(reader);
       } else {
@@ -62,23 +71,60 @@ final class NewerKeys {
     }
   }
 
-  private void matchStrings(List<PartReader> readers, int part, boolean remember) {
+  private void exchangeStrings(List<PartReader> readers, int part) {
     PartReader reader = readers.get(part);
     BytesVector keys = reader.chunk().keys();
+    long[] begins = reader.since();
     long[] sysTo = reader.sysTo();
     for (int row = reader.from; row < reader.to; row++) {
-      long hash = keys.hash(row);
-      int slot = seek(hash, home(hash));
-      while (since[slot] != EMPTY && !holds(readers, places[slot], keys, row)) {
-        slot = seek(hash, after(slot));
-      }
+      long hash = fingerprint(keys.data(), keys.start(row), keys.end(row));
+      int slot = seekString(readers, hash, keys, row);
       sysTo[row] = since[slot];
-      if (remember) {
-        fingerprints[slot] = hash;
-        since[slot] = reader.since()[row];
-        places[slot] = part << ROW_BITS | row;
-      }
+      fingerprints[slot] = hash;
+      since[slot] = begins[row];
+      places[slot] = part << ROW_BITS | row;
+      filter[home(hash)] |= (byte) (1 << (hash & 7));
     }
+  }
+
+  /** Most of these keys are in no newer part, and the filter passes over them with no branch. */
+  private void probeStrings(List<PartReader> readers, PartReader reader) {
+    BytesVector keys = reader.chunk().keys();
+    byte[] data = keys.data();
+    int[] offsets = keys.offsets();
+    if (passed.length < keys.size()) {
+      passed = new int[keys.size()];
+    }
+    int count = 0;
+    for (int row = reader.from, to = reader.to; row < to; row++) {
+      long hash = fingerprint(data, offsets[row], offsets[row + 1]);
+      passed[count] = row;
+      count += filter[home(hash)] >>> (hash & 7) & 1;
+    }
+    long[] sysTo = reader.sysTo();
+    for (int i = 0; i < count; i++) {
+      int row = passed[i];
+      long hash = fingerprint(data, offsets[row], offsets[row + 1]);
+      sysTo[row] = since[seekString(readers, hash, keys, row)];
+    }
+  }
+
+  private int seekString(List<PartReader> readers, long hash, BytesVector keys, int row) {
+    int slot = seek(hash, home(hash));
+    while (since[slot] != EMPTY && !holds(readers, places[slot], keys, row)) {
+      slot = seek(hash, after(slot));
+    }
+    return slot;
+  }
+
+  /** Two words cover a UUID, and mixing them here takes a fraction of a call to the hash. */
+  private static long fingerprint(byte[] data, int from, int to) {
+    if (to - from < Long.BYTES || to - from > 2 * Long.BYTES) {
+      return Hash.of(data, from, to - from);
+    }
+    long first = Bytes.getLong(data, from) * 0xBF58476D1CE4E5B9L;
+    long both = (first ^ first >>> 32) + Bytes.getLong(data, to - Long.BYTES);
+    return both ^ both >>> 32;
   }
 
   private static boolean holds(List<PartReader> readers, int place, BytesVector keys, int row) {
@@ -111,7 +157,9 @@ final class NewerKeys {
       since = new long[1 << slotBits];
       fingerprints = new long[since.length];
       places = new int[since.length];
+      filter = new byte[since.length];
     }
+    Arrays.fill(filter, 0, 1 << slotBits, (byte) 0);
     Arrays.fill(since, 0, 1 << slotBits, EMPTY);
   }
 }

@@ -32,9 +32,10 @@ final class SeenKeys {
       seen = new long[Math.max(words, 2 * seen.length)];
     }
     Arrays.fill(seen, 0, words, 0);
-    for (PartReader reader : newestFirst) {
+    for (PartReader reader : newestFirst.subList(0, newestFirst.size() - 1)) {
       mark(reader, least, padding);
     }
+    markOldest(newestFirst.getLast(), least, padding);
     return true;
   }
 
@@ -49,6 +50,22 @@ final class SeenKeys {
         long before = seen[bit >>> 6];
         seen[bit >>> 6] = before | 1L << bit;
         marks |= (before >>> bit & 1) << row;
+      }
+      overridden[word] |= marks;
+    }
+  }
+
+  /** The same for the part with most of the rows, whose keys need not be noted for any other. */
+  private void markOldest(PartReader reader, long least, int padding) {
+    long[] keys = reader.keyNumbers();
+    long[] overridden = reader.overridden();
+    long[] newer = seen;
+    for (int row = reader.from; row < reader.to; ) {
+      long marks = 0;
+      int word = row / Long.SIZE;
+      for (int end = Math.min(reader.to, (word + 1) * Long.SIZE); row < end; row++) {
+        int bit = (int) (keys[row] - least >>> padding);
+        marks |= (newer[bit >>> 6] >>> bit & 1) << row;
       }
       overridden[word] |= marks;
     }
