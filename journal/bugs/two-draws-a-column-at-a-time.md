@@ -23,3 +23,5 @@ Comparing with PostgreSQL showed two more rules under `ORDER BY`. A volatile key
 | `ON CONFLICT (unique) DO UPDATE` | The calls in its `SET` were not listed, so `currval` gave the last row's number | They are listed |
 
 The last two cost a lookup for each row, and a log entry for each call unless the sequence has a `CACHE`. Refusing was the other option, but a version column with `nextval` in both places is a common design.
+At a load average of 190 on 32 cores, one run each, 20,000 such rows took 54 s, or 16 s with `CACHE 1000`. With `SET v = excluded.v`, which draws once, they took 0.3 s.
+Not tried: looking up a batch's keys first, and then drawing for all its rows and dealing. That should be as quick wherever neither the key nor the `WHERE` depends on a number.
