@@ -82,11 +82,17 @@ final class Gate {
   /**
    * Makes one attempt, with replies to questions that were asked during it.
    *
+   * @param isEnlisted a recovery counts on this member. One that does not answer may then hold the
+   *     recovered log, which would replace whatever this member went on to acknowledge.
    * @throws IsochronException {@code BAD_CONFIGURATION} if the others are of another cluster;
    *     otherwise what the member has to wait for
    */
-  Verdict pass(MemberStatus own, @Nullable RaftImage stored, RunMemory.@Nullable Mark mark) {
-    Verdict verdict = decide(own, stored, mark);
+  Verdict pass(
+      MemberStatus own,
+      @Nullable RaftImage stored,
+      RunMemory.@Nullable Mark mark,
+      boolean isEnlisted) {
+    Verdict verdict = decide(own, stored, mark, isEnlisted);
     if (stored != null && verdict instanceof Verdict.Start start) {
       requireKept(stored, start.image());
     }
@@ -127,14 +133,17 @@ final class Gate {
   }
 
   private Verdict decide(
-      MemberStatus own, @Nullable RaftImage stored, RunMemory.@Nullable Mark mark) {
+      MemberStatus own,
+      @Nullable RaftImage stored,
+      RunMemory.@Nullable Mark mark,
+      boolean isEnlisted) {
     Map<String, String> known = own.acquaintances();
     everSpares.forEach(known::putIfAbsent);
     Map<String, MemberStatus> others = peers.survey(known.values());
     others.values().removeIf(status -> status.name().equals(self));
     introduce(own, others);
 
-    Witness witness = Witness.of(own, mark, others.values());
+    Witness witness = isEnlisted ? null : Witness.of(own, mark, others.values());
     for (Map.Entry<String, MemberStatus> other : others.entrySet()) {
       MemberStatus leader = other.getValue();
       if (leader.leads()
@@ -143,7 +152,7 @@ final class Gate {
         return behindLeader(own, stored, others, other.getKey(), witness);
       }
     }
-    return withoutLeader(own, stored, others, witness);
+    return withoutLeader(own, stored, others, witness, isEnlisted);
   }
 
   /** The others would never ask a member that joined after their disks were copied. */
@@ -207,7 +216,8 @@ final class Gate {
       MemberStatus own,
       @Nullable RaftImage stored,
       Map<String, MemberStatus> others,
-      @Nullable Witness witness) {
+      @Nullable Witness witness,
+      boolean isEnlisted) {
     Census census = count(own, stored, others);
     if (requireNonNull(lastRoll).spares().containsKey(self)) {
       return new Verdict.StandBy(false);
@@ -228,7 +238,7 @@ final class Gate {
         return new Verdict.Start(fenced.best.inTermAtLeast(fenced.term), others.keySet(), null);
       }
     }
-    if (!census.silent.isEmpty() && !isOneOfTwo(voters, others.values())) {
+    if (!census.silent.isEmpty() && (isEnlisted || !isOneOfTwo(voters, others.values()))) {
       throw waitingFor(census.silent);
     }
     boolean isUnused =

@@ -259,7 +259,8 @@ final class MemberLifecycle implements AutoCloseable {
   /** The gate comes first, because a leader's state has no long log and so needs less room. */
   private Gate.Verdict pass(Gate gate, Waiting waiting) {
     try {
-      return gate.pass(status(waiting), waiting.stored().image(), memory.mark());
+      boolean isEnlisted = exclusively(folder::isEnlisted);
+      return gate.pass(status(waiting), waiting.stored().image(), memory.mark(), isEnlisted);
     } catch (IsochronException e) {
       if (waiting.resumable() == null || isFinal(e)) {
         throw e;

@@ -254,6 +254,8 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
     abandonBallotsBefore(request.getCandidateTerm());
     long began = System.nanoTime();
     RequestVoteReplyProto reply = raft.requestVote(request);
+    // Ratis answers from the moment of its start, before the file of its vote can be watched.
+    memory.noteTerm(reply.getTerm());
     machine.syncNames();
     pace.voted(began);
     if (reply.getServerReply().getSuccess() && !voteCount.giveAway(request.getCandidateTerm())) {

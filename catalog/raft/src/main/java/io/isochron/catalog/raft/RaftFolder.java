@@ -61,6 +61,9 @@ final class RaftFolder {
   /** For what carries no cluster id. */
   private final Disk names;
 
+  /** As the mark on the disk, for which an empty folder has no place. */
+  private volatile boolean isEnlisted;
+
   RaftFolder(Path root, String member) {
     this.root = root;
     this.member = member;
@@ -156,6 +159,7 @@ final class RaftFolder {
         .filter(GENERATION.asMatchPredicate())
         .filter(name -> !name.equals(next))
         .forEach(names::delete);
+    isEnlisted = false;
   }
 
   /** Durably spends the vote of the image that this folder holds in a later term. */
@@ -179,6 +183,7 @@ final class RaftFolder {
 
   /** Notes, until the next {@link #replace}, that a recovery counts on this member. */
   void enlist() {
+    isEnlisted = true;
     if (generation() != 0) {
       Disk storage = names.folder("raft-" + generation());
       write(storage, ENLISTED, new byte[0]);
@@ -187,7 +192,8 @@ final class RaftFolder {
   }
 
   boolean isEnlisted() {
-    return generation() != 0 && names.folder("raft-" + generation()).list().contains(ENLISTED);
+    return isEnlisted
+        || generation() != 0 && names.folder("raft-" + generation()).list().contains(ENLISTED);
   }
 
   private byte[] vote(long term) {

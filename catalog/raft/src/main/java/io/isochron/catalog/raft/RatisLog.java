@@ -184,6 +184,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
     RatisInternals.setVoteFile(division, votes::around);
     beacon.showTerm(division.getInfo().getCurrentTerm());
+    memory.noteTerm(division.getInfo().getCurrentTerm());
     beacon.showLogged(lastIndex(division.getRaftLog()));
     pace.govern(division);
     RatisInternals.answerFromTheLog(division, machine::isLogThread);

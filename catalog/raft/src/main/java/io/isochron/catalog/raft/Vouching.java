@@ -101,12 +101,18 @@ final class Vouching {
       // After a witness, the others can vouch only for this same memory, or for one that is void.
       if (witness != null
           ? told.containsAll(witness.vouchers())
-          : untold.isEmpty()
-              || !voters.names().carries(it -> it.equals(self) || untold.containsKey(it))) {
+          : untold.isEmpty() || !couldVouch(untold.keySet(), self, voters)) {
         return;
       }
     }
     throw SqlState.UNAVAILABLE.error("%s to hear that it starts".formatted(untold.keySet()));
+  }
+
+  /** During a change of voters, a majority of either half will do once that has ended. */
+  private static boolean couldVouch(Set<String> others, String self, Voters voters) {
+    Set<String> withSelf = new TreeSet<>(others);
+    withSelf.add(self);
+    return voters.couldCommitAlone(withSelf);
   }
 
   /** The members that no longer vouch for earlier runs of the one in the news. Blocks. */

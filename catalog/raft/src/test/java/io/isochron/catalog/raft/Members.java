@@ -47,6 +47,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -99,6 +100,7 @@ final class Members implements AutoCloseable {
               dead
                   ? CompletableFuture.failedFuture(unreachable())
                   : answer(method, handler, request));
+      onServing.accept(method);
     }
 
     @Override
@@ -152,6 +154,7 @@ final class Members implements AutoCloseable {
   private Duration demoteAfter = Duration.ofMinutes(2);
   private final Map<String, Path> memories = new ConcurrentHashMap<>();
   private final Map<String, String> zones = new ConcurrentHashMap<>();
+  private volatile Consumer<Method<?, ?>> onServing = _ -> {};
   private volatile BiPredicate<Method<?, ?>, Object> spared = (_, _) -> false;
 
   Members(Path root, List<String> founders, int snapshotEntries) {
@@ -447,6 +450,11 @@ final class Members implements AutoCloseable {
   /** Lets some requests cross every cut. */
   void spare(BiPredicate<Method<?, ?>, Object> requests) {
     spared = requests;
+  }
+
+  /** Runs on the thread of any process that has just begun to answer a method, and holds it up. */
+  void whenServing(Consumer<Method<?, ?>> action) {
+    onServing = action;
   }
 
   void mend(String one, String other) {

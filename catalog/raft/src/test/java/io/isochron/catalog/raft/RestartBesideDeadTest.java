@@ -5,11 +5,21 @@ import static io.isochron.catalog.raft.Members.without;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.core.run.Futures;
+import io.isochron.rpc.Lane;
+import io.isochron.rpc.Method;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +29,8 @@ import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member that restarts while another is dead, and goes by the memory of its machine. */
 @EnabledOnOs(OS.LINUX)
@@ -188,6 +200,71 @@ class RestartBesideDeadTest {
     assertWaits(follower, leader);
     members.start(leader);
     members.assertHolds(gateway, deltas);
+  }
+
+  /** The third may hold the recovered log, which would replace whatever the two went on to add. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberThatARecoveryCountsOnDoesNotTakeBackTheMarkThatItLeft(boolean isEmptied) {
+    members.stop(third);
+    members.member(follower).part();
+    members.stop(follower);
+    if (isEmptied) {
+      members.wipe(follower);
+    }
+    members.cut(follower, THREE);
+    members.start(follower);
+    MemberLifecycle enlisted = members.member(follower).lifecycle();
+    enlisted.exclusively(enlisted::sendToGate);
+    members.heal();
+
+    assertWaits(follower, "[" + third + "] to answer");
+    members.start(third);
+    members.assertHolds(gateway, 3);
+  }
+
+  @Test
+  void aVoteInTheFirstInstantOfARunIsRememberedToo() throws IOException {
+    members.stop(third);
+    members.stop(follower);
+    members.copyFolder(follower, "old");
+    long term = members.status(leader).orElseThrow().term() + 1000;
+    CompletableFuture<byte[]> vote = new CompletableFuture<>();
+    members.whenServing(
+        method -> {
+          if (method.name().equals("raft.vote")) {
+            members.cut(follower, THREE);
+            vote.complete(askForVote(term));
+          }
+        });
+    members.start(follower);
+    assertThat(RequestVoteReplyProto.parseFrom(vote.join()).getServerReply().getSuccess()).isTrue();
+    members.whenServing(_ -> {});
+    members.awaitRunning(follower);
+    members.stop(follower);
+    members.copyFolder("old", follower);
+    members.heal();
+    members.start(follower);
+    members.awaitRunning(follower);
+
+    assertThat(members.status(follower).orElseThrow().term()).isGreaterThanOrEqualTo(term);
+  }
+
+  /** As the third would, with a log that is ahead of the follower's. */
+  private byte[] askForVote(long term) {
+    RaftGroupId group = RaftGroupId.valueOf(gateway.state().clusterId());
+    RequestVoteRequestProto request =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(RaftPeerId.valueOf(third).toByteString())
+                    .setReplyId(RaftPeerId.valueOf(follower).toByteString())
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group)))
+            .setCandidateTerm(term)
+            .setCandidateLastEntry(new Position(term - 1, 1000).toTermIndex().toProto())
+            .build();
+    var method = Method.of("raft.vote", Lane.CONTROL, byte[].class, byte[].class);
+    return Futures.join(members.call(follower, method, request.toByteArray()));
   }
 
   /** They may have been given up by a recovery. */

@@ -67,6 +67,20 @@ class TwoVotersTest {
     members.assertHolds(gateway, deltas + 1);
   }
 
+  /** The spare may hold the recovered log. */
+  @Test
+  void oneThatARecoveryCountsOnWaitsForTheSpare() {
+    members.stop(absent);
+    awaitVoters(two);
+    long deltas = members.commit(gateway, 3);
+    MemberLifecycle enlisted = members.member(two.getFirst()).lifecycle();
+    enlisted.exclusively(enlisted::sendToGate);
+
+    members.awaitWaitingFor(two.getFirst(), "[" + absent + "] to answer");
+    members.start(absent);
+    members.assertHolds(gateway, deltas);
+  }
+
   @Test
   void deletionsNoLongerWaitForIt() {
     members.stop(absent);
