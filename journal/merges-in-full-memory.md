@@ -32,4 +32,4 @@ A third pair, of 200 deltas, gave 30,100 against 498 and 29,400 against 580. For
 
 ## Left
 
-A shard whose merge never fits gathers garbage until it is evicted, as it did before. The engine still keeps or evicts whole shards, not the rows in use.
+A shard whose merge never fits gathers garbage until it is evicted, as it did before. Of an evicted shard the engine keeps [the rows in use](rows-in-use.md).
