@@ -131,3 +131,8 @@ So a node limit of 1 does it. `--watch` lives long enough to optimize everything
 
 A native TLS library was not tried. The cipher is now 0.25 of 3.1 CPU-seconds, so it could only shorten the handshake, and it must be unpacked and loaded first.
 Resuming sessions was not tried either: the first nine handshakes run at once, and a resumed one checks no certificate.
+
+## A race in the order of providers
+
+Once a load failed with "TLS SSLContext not available". We suspected the cache, wrongly. A thread moved SunJCE up the list of security providers, one property at a time, and between the last two the list lacked SunJSSE.
+The JDK reads the list once, and the threads that warm TLS up could read it just then. The main thread now reorders it before it starts any other.

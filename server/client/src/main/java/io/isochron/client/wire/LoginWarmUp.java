@@ -24,6 +24,8 @@ public final class LoginWarmUp {
 
   /** Does not wait. It reorders the JVM's security providers, so only a main method may call it. */
   public static void start() {
+    // Before any thread starts: the JDK reads the list once, and midway it lacks a provider.
+    preferHmacProvider();
     Thread.ofPlatform().daemon().start(LoginWarmUp::loadScram);
     Thread.ofPlatform().daemon().start(() -> PgTypes.oid(DataType.TEXT));
     // The first search for a service opens every jar.
@@ -31,7 +33,6 @@ public final class LoginWarmUp {
   }
 
   private static void loadScram() {
-    preferHmacProvider();
     Thread.ofPlatform().daemon().start(LoginWarmUp::readPolicy);
     Thread.ofPlatform().daemon().start(LoginWarmUp::compileSha256);
     ScramFunctions.saltedPassword(
