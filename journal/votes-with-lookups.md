@@ -44,7 +44,7 @@ that already existed. That makes it two in three. The word only rises, so after 
 A gateway beside no member still needs two machines' words. Nothing short of a lease avoids that, or the round trip for a row that is local or cached.
 
 `LogEndModelTest` finds five planted bugs, and `BeaconModelTest` four more in the new order. `SeparateMachinesTest` gives the simulation beacons for the first time, and catches one that shows its log late.
-It did not catch a beacon that outlives its run in the few dozen seeds that were tried, so only the models cover that. The fault test passed with `isochron.sharingNodes` set to three machines.
+It did not catch a beacon that outlives its run in the few dozen seeds that were tried: a gateway must miss both the restarts and the commit, within the two seconds that its plan serves. `DeafGatewayTest` arranges that, and catches it. The fault test passed with `isochron.sharingNodes` set to three machines.
 
 ## What was not kept
 

@@ -21,6 +21,12 @@ class SeparateMachinesTest {
   }
 
   @Test
+  void theyHoldThroughRecoveriesOfTheCatalog() {
+    assertThat(LongStream.range(FIRST, FIRST + SEEDS / 4).map(Simulation::recoverOnMachines).sum())
+        .isGreaterThan(5 * SEEDS);
+  }
+
+  @Test
   void aBeaconThatShowsAnEntryOnlyOnceItHasCommittedIsCaught() {
     assertThatThrownBy(
             () -> LongStream.rangeClosed(1, 200).forEach(it -> Simulation.runOnMachines(it, true)))

@@ -33,7 +33,7 @@ final class SimMachines {
 
     @Override
     public boolean hasWriter() {
-      return writer.isAlive();
+      return writer.isAlive() || beaconsOutliveRuns;
     }
 
     @Override
@@ -51,6 +51,10 @@ final class SimMachines {
   }
 
   long looks;
+
+  /** A planted bug. */
+  boolean beaconsOutliveRuns;
+
   private final SimWorld world;
   private final Map<MemoryFile.Name, Page> pages = new HashMap<>();
   private final Map<String, String> ofGateways = new HashMap<>();

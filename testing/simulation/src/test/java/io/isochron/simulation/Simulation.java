@@ -80,6 +80,14 @@ final class Simulation {
     return simulation.cluster.machines.looks;
   }
 
+  /** A run with beacons in which the catalog is lost too. Returns the same. */
+  static long recoverOnMachines(long seed) {
+    Simulation simulation = new Simulation(seed, Plant.NONE, SimMachines::new);
+    simulation.inRecoveries = Disasters.Bug.NONE;
+    run(seed, simulation);
+    return simulation.cluster.machines.looks;
+  }
+
   /** A run that lists every range that it can. Returns whether it ended with a listing. */
   static boolean runWithListings(long seed) {
     Simulation simulation = new Simulation(seed, Plant.NONE);
