@@ -9,6 +9,7 @@ import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.Milestones;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.StagedChunk;
@@ -231,6 +232,7 @@ final class Stager {
     if (inFlight.size() == FLUSHES_IN_FLIGHT) {
       awaitOldest();
     }
+    Milestones.note(Milestones.Step.PARSED, peers.scheduler());
     List<Group> groups = groups();
     Set<CopyId> shards = new TreeSet<>();
     for (Group group : groups) {

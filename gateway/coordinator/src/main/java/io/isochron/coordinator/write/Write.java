@@ -20,6 +20,7 @@ import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.Milestones;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.StagedChunk;
 import java.time.Duration;
@@ -522,6 +523,7 @@ public final class Write {
         try {
           long delta = commit(writes.stateOf(id), fingerprint);
           committed = true;
+          Milestones.note(Milestones.Step.COMMITTED, writes.peers().scheduler());
           end();
           return delta;
         } catch (IsochronException e) {

@@ -13,6 +13,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.Milestones;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.Signal;
@@ -325,6 +326,7 @@ final class ApplyLoop {
         .whileApplying(
             change.manifest().bytes(),
             () -> context.merge().whenThereIsRoom(change.manifest(), apply));
+    Milestones.note(Milestones.Step.APPLIED, context.scheduler());
     stage.uncache();
     upkeep.soon();
   }

@@ -14,6 +14,7 @@ import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.MemoryBudget.Need;
+import io.isochron.core.run.Milestones;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.Peers;
@@ -104,6 +105,7 @@ public final class StageServer {
                 || isOpenStatement(request.write(), place.stream()),
         () -> store(stage, request.chunks()));
     stage.noteArrival();
+    Milestones.note(Milestones.Step.RECEIVED, scheduler);
     return Done.DONE;
   }
 
@@ -181,6 +183,9 @@ public final class StageServer {
         CompletableFuture.allOf(sealing.values().toArray(CompletableFuture<?>[]::new)),
         StageCalls.SEAL_PATIENCE);
     sealing.values().removeIf(it -> it.state() != Future.State.SUCCESS);
+    if (!sealing.isEmpty()) {
+      Milestones.note(Milestones.Step.SEALED, scheduler);
+    }
     return new StageCalls.Sealed(catalog.boot(), List.copyOf(sealing.keySet()));
   }
 
