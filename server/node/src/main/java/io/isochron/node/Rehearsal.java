@@ -34,6 +34,16 @@ final class Rehearsal {
   private static final int READERS = 3;
   private static final int ROWS_A_WRITE = 25_000;
 
+  /** For each reader. It then goes on slowly, since a write that is starved may take long. */
+  private static final int QUICK_READS_A_WRITE = 1500;
+
+  private static final Duration BETWEEN_SLOW_READS = Duration.ofMillis(5);
+
+  /** A process's first join takes 0.4 s to plan, and a load asks for one before it sends a row. */
+  private static final String JOIN =
+      "SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
+          + " WHERE c.oid = to_regclass('t')";
+
   /** Slow enough that many reads are answered from the stages. */
   private static final long APPLY_ROWS_A_SECOND = 100_000;
 
@@ -49,6 +59,7 @@ final class Rehearsal {
   private final BooleanSupplier hasRealWork;
   private final Deadline patience;
   private final AtomicLong found = new AtomicLong();
+  private final AtomicLong quickReadsLeft = new AtomicLong();
   private volatile boolean isOver;
 
   private Rehearsal(ScratchCluster cluster, BooleanSupplier hasRealWork) {
@@ -89,6 +100,7 @@ final class Rehearsal {
     try (Connection connection = cluster.connect();
         Statement sql = connection.createStatement()) {
       sql.execute(ScratchTable.CREATE);
+      sql.execute(JOIN);
       List<CompletableFuture<?>> readers =
           IntStream.range(0, READERS)
               .<CompletableFuture<?>>mapToObj(
@@ -97,6 +109,7 @@ final class Rehearsal {
       SplittableRandom random = new SplittableRandom(1);
       for (int write = 0; write < writes; write++) {
         giveWay();
+        quickReadsLeft.set((long) READERS * QUICK_READS_A_WRITE);
         connection
             .unwrap(PGConnection.class)
             .getCopyAPI()
@@ -129,6 +142,9 @@ final class Rehearsal {
         read.setLong(1, (long) Math.pow(ScratchTable.KEYS, random.nextDouble()));
         try (ResultSet row = read.executeQuery()) {
           found.addAndGet(row.next() ? 1 : 0);
+        }
+        if (quickReadsLeft.decrementAndGet() < 0) {
+          cluster.scheduler().sleep(BETWEEN_SLOW_READS);
         }
       }
     } catch (SQLException e) {

@@ -6,6 +6,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.isochron.catalog.state.Node;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.NodeConfig;
+import io.isochron.config.Servers;
 import io.isochron.core.run.Cores;
 import io.isochron.rpc.Address;
 import java.lang.management.ManagementFactory;
@@ -56,6 +57,12 @@ public record Sizing(
 
   /** Each brings half a merging thread and half a rebuild with it, and all of them hold batches. */
   private static final long HEAP_A_WRITE_THREAD = 24 * MIB;
+
+  /**
+   * Beyond this heap, an engine with files leaves a third of its share to hold them. The system
+   * would write them out in floods, which commits' syncs wait behind.
+   */
+  private static final long HEAP_BEFORE_WRITE_BACK = 1024 * MIB;
 
   private static final long MOST_WRITE_BACK_BYTES = 4096 * MIB;
 
@@ -122,8 +129,11 @@ public record Sizing(
                   ? MOST_CATALOG_BYTES
                   : Math.max(MOST_HEAP_BYTES, MOST_MACHINE_HEAP_BYTES / here.size()));
     }
-    // Some engines finish sooner than others, so together they get over twice the cores there are.
     boolean isEngine = node.toNode().isEngine();
+    if (isEngine && !inMemory && !Servers.areBehind(node.role())) {
+      heap = Math.min(heap, Math.max(HEAP_BEFORE_WRITE_BACK, share / 3 * 2));
+    }
+    // Some engines finish sooner than others, so together they get over twice the cores there are.
     long rivals =
         here.stream()
             .filter(

@@ -127,6 +127,13 @@ class SizingTest {
   }
 
   @Test
+  void anEngineWithFilesHoldsThemBackWithinTheMemoryThatItIsGiven() {
+    Sizing size = Sizing.of(config, config.node("row-1").withMemoryMb(3072), 24 * GIB, 6, ORDINARY);
+    assertThat(size.heapBytes()).isEqualTo(2 * GIB);
+    assertThat(size.writeBackBytes()).isEqualTo(GIB);
+  }
+
+  @Test
   void aNodeMayBeGivenItsMemory() {
     assertThat(
             Sizing.of(config, config.node("column-1").withMemoryMb(700), 24 * GIB, 2, ORDINARY)

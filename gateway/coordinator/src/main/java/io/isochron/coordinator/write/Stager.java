@@ -43,7 +43,7 @@ final class Stager {
    * still arrive. They grow with the stream, since every flush is one more chunk for each shard to
    * merge.
    */
-  private static final long FIRST_REMOTE_FLUSH = 12 << 20;
+  private static final long FIRST_REMOTE_FLUSH = 32 << 20;
 
   /** Rows that make one chunk for each shard that they touch. */
   private record Group(StagedChunk.Place place, Table table, List<ShardedBatch> batches) {}
