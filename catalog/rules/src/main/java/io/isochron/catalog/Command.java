@@ -1,5 +1,6 @@
 package io.isochron.catalog;
 
+import io.isochron.catalog.state.Actor;
 import io.isochron.catalog.state.AdvisoryLock;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.AuditEvent;
@@ -96,8 +97,16 @@ public sealed interface Command {
    */
   record Decided(long known, Command command) implements Command {}
 
-  /** Changes nothing but the catalog's time. */
-  record Tick() implements Command {}
+  /**
+   * Changes nothing but the catalog's time, and its record of events.
+   *
+   * @param failedLogins each becomes an event; a standby keeps its own
+   */
+  record Tick(@Since(5) List<FailedLogin> failedLogins) implements Command {
+    public Tick() {
+      this(List.of());
+    }
+  }
 
   /**
    * A copy that others contradict has stopped serving, so gateways drop what they have cached.
@@ -111,6 +120,9 @@ public sealed interface Command {
       this(List.of(), List.of());
     }
   }
+
+  /** One or more attempts to log in that a gateway has refused. */
+  record FailedLogin(Actor actor, String detail) {}
 
   /** Concerns a standby or its primary. */
   record OfSite(SiteCommand command) implements Command {}
@@ -141,8 +153,19 @@ public sealed interface Command {
       @Since(2) boolean brief,
       @Since(2) int newTables,
       @Since(3) boolean defines,
-      @Since(4) @Nullable Login login)
+      @Since(4) @Nullable Login login,
+      @Since(5) @Nullable Actor actor)
       implements Command {
+    public Open(
+        String user,
+        Claim claim,
+        boolean brief,
+        int newTables,
+        boolean defines,
+        @Nullable Login login) {
+      this(user, claim, brief, newTables, defines, login, null);
+    }
+
     public Open(String user, Claim claim, boolean brief, int newTables, boolean defines) {
       this(user, claim, brief, newTables, defines, null);
     }
@@ -211,8 +234,19 @@ public sealed interface Command {
       List<Integer> tables,
       @Nullable Long readDelta,
       @Since(4) @Nullable Login login,
-      @Since(4) boolean ofOwner)
+      @Since(4) boolean ofOwner,
+      @Since(5) @Nullable Actor actor)
       implements Command {
+    public OpenStream(
+        long write,
+        String user,
+        List<Integer> tables,
+        @Nullable Long readDelta,
+        @Nullable Login login,
+        boolean ofOwner) {
+      this(write, user, tables, readDelta, login, ofOwner, null);
+    }
+
     public OpenStream(
         long write,
         String user,
@@ -239,7 +273,13 @@ public sealed interface Command {
   record Abandon(long write, long id) implements Command {}
 
   /** Makes the sender the gateway that may commit a shared write, and that it depends on. */
-  record TakeOver(long write, String user, @Since(4) @Nullable Login login) implements Command {}
+  record TakeOver(
+      long write, String user, @Since(4) @Nullable Login login, @Since(5) @Nullable Actor actor)
+      implements Command {
+    public TakeOver(long write, String user, @Nullable Login login) {
+      this(write, user, login, null);
+    }
+  }
 
   /** Closes a stream that has sent everything. */
   record CloseStream(
@@ -377,8 +417,13 @@ public sealed interface Command {
   record TakeNumbers(Sequence sequence, long write, long count) implements Command {}
 
   /** {@code setval}, on the same conditions. */
-  record SetCounter(Sequence sequence, long write, long value, boolean isCalled)
-      implements Command {}
+  record SetCounter(
+      Sequence sequence, long write, long value, boolean isCalled, @Since(5) @Nullable Actor actor)
+      implements Command {
+    public SetCounter(Sequence sequence, long write, long value, boolean isCalled) {
+      this(sequence, write, value, isCalled, null);
+    }
+  }
 
   /** Names a table's engines, and registers the copies that it lacks. None is let go here. */
   record SetEngines(int table, List<String> engines) implements Definition {}
@@ -393,7 +438,13 @@ public sealed interface Command {
   record DropTag(String name) implements Definition {}
 
   /** Creates, changes or drops the consumer of a name, if a user may. */
-  record ChangeConsumer(String name, String user, ConsumerChange change) implements Command {}
+  record ChangeConsumer(
+      String name, String user, ConsumerChange change, @Since(5) @Nullable Actor actor)
+      implements Command {
+    public ChangeConsumer(String name, String user, ConsumerChange change) {
+      this(name, user, change, null);
+    }
+  }
 
   /** Has a table's copies in the row engine keep an index over the columns of these names. */
   record CreateIndex(

@@ -1,6 +1,8 @@
 package io.isochron.pgwire;
 
+import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What stands behind the protocol. Called on event loops, so nothing here may block. */
 public interface Backend {
@@ -16,6 +18,9 @@ public interface Backend {
    * @param met the verifier that it met, which may have been replaced since
    */
   Session open(Startup startup, ScramVerifier met, Client client);
+
+  /** A client has given a wrong password, or the name of nobody who has one. */
+  default void refused(Startup startup, @Nullable InetSocketAddress from) {}
 
   /** The number by which the next client is to know its session. */
   default int nextProcessId() {

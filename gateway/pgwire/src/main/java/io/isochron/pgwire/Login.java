@@ -13,6 +13,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.EventExecutor;
+import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
@@ -203,6 +204,9 @@ final class Login extends SimpleChannelInboundHandler<Message> {
   private void admit(ChannelHandlerContext context, Optional<byte[]> signature) {
     Startup client = requireNonNull(startup);
     if (signature.isEmpty()) {
+      backend.refused(
+          client,
+          context.channel().remoteAddress() instanceof InetSocketAddress from ? from : null);
       throw client.refusal();
     }
     replies.saslFinal(signature.get());

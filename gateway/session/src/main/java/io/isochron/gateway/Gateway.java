@@ -1,6 +1,7 @@
 package io.isochron.gateway;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
 import io.isochron.catalog.state.User;
 import io.isochron.coordinator.history.Archiver;
 import io.isochron.coordinator.read.Progress;
@@ -8,8 +9,10 @@ import io.isochron.coordinator.read.Reads;
 import io.isochron.coordinator.read.ScanTurns;
 import io.isochron.coordinator.write.ReplayServer;
 import io.isochron.coordinator.write.Writes;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.executor.exchange.ReportPool;
 import io.isochron.gateway.activity.Connections;
@@ -24,6 +27,7 @@ import io.isochron.gateway.slice.OtherGateways;
 import io.isochron.gateway.slice.SliceServer;
 import io.isochron.gateway.traffic.Traffic;
 import io.isochron.gateway.users.Evictions;
+import io.isochron.gateway.users.FailedLogins;
 import io.isochron.gateway.users.Logins;
 import io.isochron.nodeapi.Peers;
 import io.isochron.pgwire.Backend;
@@ -37,19 +41,24 @@ import io.isochron.rpc.Network;
 import io.isochron.sql.Planner;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A running gateway. */
 public final class Gateway implements AutoCloseable {
   private static final Duration DRAIN_LIMIT = Duration.ofSeconds(30);
   private static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration EVENTS_WAIT = Duration.ofSeconds(5);
 
   private final PgServer server;
   private final Traffic traffic;
   private final Writes writes;
+  private final FailedLogins failedLogins;
 
-  private Gateway(PgServer server, Traffic traffic, Writes writes) {
+  private Gateway(PgServer server, Traffic traffic, Writes writes, FailedLogins failedLogins) {
+    this.failedLogins = failedLogins;
     this.writes = writes;
     this.traffic = traffic;
     this.server = server;
@@ -102,7 +111,7 @@ public final class Gateway implements AutoCloseable {
             cluster.reports(),
             start -> SliceRun.of(start, server.memory().open(), sessions::internal))
         .serve(network);
-    return new Gateway(server, cluster.traffic(), cluster.writes());
+    return new Gateway(server, cluster.traffic(), cluster.writes(), sessions.failedLogins);
   }
 
   public Writes writes() {
@@ -120,6 +129,7 @@ public final class Gateway implements AutoCloseable {
   /** Takes no more clients, and gives the transactions of those that it has some time to finish. */
   public void drain() {
     server.drain(DRAIN_LIMIT);
+    failedLogins.flush();
   }
 
   /** Closes every client's connection, which rolls back their writes. */
@@ -132,6 +142,7 @@ public final class Gateway implements AutoCloseable {
     private final GatewaySettings settings;
     private final Cluster cluster;
     private final Logins logins;
+    private final FailedLogins failedLogins;
     private final Evictions evictions;
     private final PlanCache plans = new PlanCache();
 
@@ -140,6 +151,31 @@ public final class Gateway implements AutoCloseable {
       this.cluster = cluster;
       logins = new Logins(cluster.catalog(), settings.password());
       evictions = new Evictions(cluster.catalog(), cluster.scheduler());
+      failedLogins =
+          new FailedLogins(
+              cluster.scheduler(),
+              name -> cluster.catalog().state().access().users().containsKey(name),
+              all -> save(cluster, all));
+    }
+
+    private static void save(Cluster cluster, List<Command.FailedLogin> all) {
+      Format.requireVersion(5, "an event for a failed login");
+      // While the catalog is away, this refuses for certain. The command would be left in doubt.
+      var _ = Futures.join(cluster.catalog().fresh(EVENTS_WAIT));
+      cluster.writes().run(new Command.Tick(all), EVENTS_WAIT);
+    }
+
+    @Override
+    public void refused(Startup startup, @Nullable InetSocketAddress from) {
+      noteFailure(startup, from, "password authentication failed");
+    }
+
+    private void noteFailure(Startup startup, @Nullable InetSocketAddress from, String reason) {
+      failedLogins.note(
+          startup.user(),
+          from == null ? null : from.getHostString(),
+          startup.settings().getOrDefault("application_name", ""),
+          reason);
     }
 
     @Override
@@ -154,12 +190,18 @@ public final class Gateway implements AutoCloseable {
 
     @Override
     public Session open(Startup startup, ScramVerifier met, Client client) {
-      User user = logins.holder(startup.user(), met).orElseThrow(startup::refusal);
+      User user = logins.holder(startup.user(), met).orElse(null);
+      if (user == null) {
+        refused(startup, client.address());
+        throw startup.refusal();
+      }
       if (user.profile().noLogin()) {
+        noteFailure(startup, client.address(), "the role is not permitted to log in");
         throw SqlState.INVALID_AUTHORIZATION.error(
             "role \"%s\" is not permitted to log in".formatted(user.name()));
       }
       if (!startup.database().equals(settings.database())) {
+        noteFailure(startup, client.address(), "no such database");
         throw SqlState.UNKNOWN_DATABASE.error(
             "database \"%s\" does not exist; this cluster's is \"%s\""
                 .formatted(startup.database(), settings.database()));

@@ -178,7 +178,7 @@ final class LargeCluster {
     CatalogState state = Futures.join(gateway.catalog.fresh(WAIT));
     Table table = table(state);
     String key = "k" + keys++;
-    AutocommitWrite write = gateway.writes.unlocked("owner", null, table.id(), state, WAIT);
+    AutocommitWrite write = gateway.writes.unlocked("owner", null, null, table.id(), state, WAIT);
     ChangeStream stream = write.stream();
     stream.add(table, Rows.batch(List.of(new Rows.Edit(key, 1L)), table.schema()));
     stream.finish();

@@ -314,7 +314,7 @@ enum Plant {
           "submit",
           (submit, arguments) -> {
             if (arguments[0]
-                instanceof Command.Open(String user, Command.Claim claim, _, _, _, _)) {
+                instanceof Command.Open(String user, Command.Claim claim, _, _, _, _, _)) {
               arguments[0] =
                   new Command.Open(
                       user, new Command.Claim(claim.tables(), null, claim.label(), claim.shared()));

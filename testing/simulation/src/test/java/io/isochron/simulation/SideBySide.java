@@ -2,11 +2,13 @@ package io.isochron.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.Command;
 import io.isochron.catalog.feed.StateDigest;
 import io.isochron.catalog.format4.Rules;
 import io.isochron.catalog.machine.Decision;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Labels;
+import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.machine.Result;
 import io.isochron.catalog.machine.Step;
 import io.isochron.catalog.state.CatalogState;
@@ -35,9 +37,15 @@ final class SideBySide {
         new StateDigest(Format.CURRENT), logged.effectOn(before).step(), decided, "its result");
 
     Step frozen = Rules.apply(before, decided.state().index(), decision.asked(), Labels.NONE);
-    if (!isUnknownTo(frozen)) {
+    if (!isUnknownTo(frozen) && !tellsOfFailedLogins(decision.asked().request())) {
       requireSame(FORMAT_4, frozen, decided, "the frozen rules");
     }
+  }
+
+  private static boolean tellsOfFailedLogins(Request request) {
+    return request instanceof Request.Submit submit
+        && submit.command() instanceof Command.Tick tick
+        && !tick.failedLogins().isEmpty();
   }
 
   private static boolean isUnknownTo(Step frozen) {

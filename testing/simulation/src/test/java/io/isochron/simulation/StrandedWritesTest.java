@@ -84,7 +84,7 @@ class StrandedWritesTest {
           long write = scene.table().lockedBy();
           assertThatThrownBy(() -> takeTable(scene, Duration.ofSeconds(4)))
               .hasMessageContaining("is held by");
-          scene.writes.takeOver(write, "owner", null, Scene.WAIT);
+          scene.writes.takeOver(write, "owner", null, null, Scene.WAIT);
           scene.clock.sleep(Duration.ofSeconds(10));
           assertThat(scene.table().lockedBy()).isEqualTo(write);
         });

@@ -165,7 +165,8 @@ final class Writer {
                   }
                   holders.add(
                       new Held(
-                          gateway, gateway.writes().takeOver(id, user, null, Sessions.MAX_WAIT)));
+                          gateway,
+                          gateway.writes().takeOver(id, user, null, null, Sessions.MAX_WAIT)));
                   resumed.complete(true);
                   if (!interrupts) {
                     first.hangUp();
@@ -254,7 +255,8 @@ final class Writer {
                     gateway,
                     gateway
                         .writes()
-                        .joinPart(write, user, null, table.id(), null, part, Sessions.MAX_WAIT),
+                        .joinPart(
+                            write, user, null, null, table.id(), null, part, Sessions.MAX_WAIT),
                     table,
                     edits))) {
           return;
@@ -316,7 +318,12 @@ final class Writer {
         gateway
             .writes()
             .unlocked(
-                ledger.begin(fingerprint, attempt), null, table.id(), state, Sessions.MAX_WAIT);
+                ledger.begin(fingerprint, attempt),
+                null,
+                null,
+                table.id(),
+                state,
+                Sessions.MAX_WAIT);
     try {
       List<Rows.Edit> edits = new ArrayList<>(wholeEdits());
       if (random.nextBoolean()) {
@@ -422,7 +429,9 @@ final class Writer {
           owner.process(),
           other -> {
             ChangeStream stream =
-                other.writes().join(write.id(), user, null, table.id(), null, Sessions.MAX_WAIT);
+                other
+                    .writes()
+                    .join(write.id(), user, null, null, table.id(), null, Sessions.MAX_WAIT);
             begun.set(true);
             if (random.nextInt(6) > 0) {
               return send(other, stream, table, edits, attempt);

@@ -96,7 +96,7 @@ class StandbyTest extends OnTwoSites {
               List.of(
                   "SELECT * FROM sys.deltas ORDER BY delta",
                   "SELECT sum(n) FROM early FOR SYSTEM_TIME AS OF TIMESTAMPTZ '" + meanwhile + "'",
-                  "SELECT happened_at, latest_delta, user_name, kind, object, detail FROM sys.events WHERE kind <> 'restore' ORDER BY event"));
+                  "SELECT happened_at, latest_delta, user_name, login, client_addr, application_name, kind, object, detail FROM sys.events WHERE kind <> 'restore' ORDER BY event"));
       for (String schema : List.of("live", "late")) {
         queries.add(
             "SELECT sys_from, sys_to, * FROM %s.orders FOR SYSTEM_TIME ALL ORDER BY id, sys_from"

@@ -54,6 +54,7 @@ final class Commits {
               .formatted(write.gateway().node(), write.id()));
     }
     Writes.end(draft, write);
+    draft.recorder.actFor(write.actors());
     return write;
   }
 

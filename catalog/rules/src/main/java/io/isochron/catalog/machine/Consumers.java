@@ -27,6 +27,7 @@ final class Consumers {
   private Consumers() {}
 
   static void change(Draft draft, Command.ChangeConsumer command) {
+    Actors.run(draft, command.actor());
     Rights rights = draft.before.rights(command.user());
     String name = command.name();
     switch (command.change()) {

@@ -55,6 +55,7 @@ final class Counters {
   }
 
   static void set(Draft draft, Command.SetCounter set) {
+    Actors.run(draft, set.actor());
     Sequence sequence = set.sequence();
     Sequences.Counter old = counterOf(draft, sequence, set.write());
     put(draft, sequence, LostNumbers.setAhead(draft, sequence, set.value(), set.isCalled()));

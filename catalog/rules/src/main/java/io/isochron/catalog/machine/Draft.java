@@ -292,7 +292,17 @@ final class Draft {
     }
     recorder.committed(write, user);
     delta =
-        new DeltaRecord(nextDelta(), stamp, write, label, user, changed, rows, fingerprint, null);
+        new DeltaRecord(
+            nextDelta(),
+            stamp,
+            write,
+            label,
+            user,
+            changed,
+            rows,
+            fingerprint,
+            null,
+            recorder.actors());
   }
 
   /** Makes this entry a delta that changes no table, and whose number ends a gap. */

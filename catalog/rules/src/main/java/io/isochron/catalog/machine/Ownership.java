@@ -135,6 +135,7 @@ final class Ownership {
       rights.remove(Right.USAGE);
     } else if (thing.kind() == Securable.Kind.VIEW) {
       rights.removeAll(Right.CHANGES);
+      rights.remove(Right.AUDIT);
     } else if (rights.containsAll(Right.CHANGES)) {
       rights.removeAll(Right.CHANGES);
       rights.add(Right.WRITE);

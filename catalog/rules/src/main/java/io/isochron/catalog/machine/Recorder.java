@@ -1,5 +1,6 @@
 package io.isochron.catalog.machine;
 
+import io.isochron.catalog.state.Actor;
 import io.isochron.catalog.state.Audit;
 import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.EventRecord;
@@ -24,10 +25,12 @@ final class Recorder {
   /** A policy may raise a floor every two seconds. */
   private static final Duration BETWEEN_TRIMS = Duration.ofHours(1);
 
-  private record Act(@Nullable String user, AuditEvent action, boolean namesDelta) {}
+  private record Act(
+      @Nullable String user, AuditEvent action, boolean namesDelta, List<Actor> actors) {}
 
   private long lastEvent;
   private final List<Act> acts = new ArrayList<>();
+  private List<Actor> actors = List.of();
   private Map<Long, List<AuditEvent>> ofWrites;
   private List<AuditEvent> untimed;
   private Map<Integer, Instant> trimmedAt;
@@ -41,13 +44,22 @@ final class Recorder {
     formerNodes = before.formerNodes();
   }
 
+  /** The entry's delta and its later events are the doing of these connections. */
+  void actFor(List<Actor> connections) {
+    actors = connections;
+  }
+
+  List<Actor> actors() {
+    return actors;
+  }
+
   void add(@Nullable String user, AuditEvent action) {
     add(user, action, true);
   }
 
   /** Records an event, which gives its kind to the entry's delta only if {@code namesDelta}. */
   void add(@Nullable String user, AuditEvent action, boolean namesDelta) {
-    acts.add(new Act(user, action, namesDelta));
+    acts.add(new Act(user, action, namesDelta, actors));
   }
 
   /** Whoever holds the cluster's secrets is its administrator. */
@@ -98,7 +110,7 @@ final class Recorder {
     Instant last = trimmedAt.get(table);
     if (last == null || now.isAfter(last.plus(BETWEEN_TRIMS))) {
       trimmedAt = Draft.persistent(trimmedAt).plus(table, now);
-      add(null, action);
+      add(null, action.about(List.of(table)));
     }
   }
 
@@ -115,7 +127,7 @@ final class Recorder {
     List<EventRecord> events = new ArrayList<>();
     for (Act each : acts) {
       long number = lastEvent + events.size() + 1;
-      events.add(new EventRecord(number, stamp, latestDelta, each.user, each.action));
+      events.add(new EventRecord(number, stamp, latestDelta, each.user, each.action, each.actors));
     }
     return events;
   }

@@ -221,6 +221,7 @@ final class Replays {
     }
     for (EventRecord event : commit.events()) {
       if (!event.action().kind().endsWith("_node")) {
+        draft.recorder.actFor(event.actors());
         draft.recorder.add(event.user(), event.action());
       }
     }
@@ -241,7 +242,12 @@ final class Replays {
             .map(
                 it ->
                     new EventRecord(
-                        it.number(), commit.stamp(), it.latestDelta(), it.user(), it.action()))
+                        it.number(),
+                        commit.stamp(),
+                        it.latestDelta(),
+                        it.user(),
+                        it.action(),
+                        it.actors()))
             .toList());
   }
 

@@ -93,7 +93,10 @@ public final class Rules {
         EnumTypes.requireCurrent(draft);
         Ownership.adopt(draft, as);
         Comments.follow(draft, as.command());
-        AuditEvents.of(as, draft).forEach(action -> draft.recorder.add(as.user(), action));
+        AuditEvents.of(as, draft)
+            .forEach(
+                action ->
+                    draft.recorder.add(as.user(), EventTables.of(action, as.command(), draft)));
       }
       case Command.Decided decided -> {
         draft.decide(decided.known());
@@ -112,7 +115,7 @@ public final class Rules {
       case Command.Define define -> Branches.define(draft, sender, define);
       case Command.RewindBranch rewind -> Branches.rewind(draft, sender, rewind);
       case Command.CommitBranch commit -> Branches.commitAlone(draft, sender, commit);
-      case Command.Tick _ -> {}
+      case Command.Tick tick -> Actors.noteFailures(draft, tick.failedLogins());
       case Command.NoteFence note -> Fences.note(draft, note);
       case Command.Open open -> Writes.open(draft, sender, open);
       case Command.OpenLate late -> Writes.openLate(draft, sender, late);
@@ -128,7 +131,8 @@ public final class Rules {
       case Command.CommitRows commit -> SmallCommits.commit(draft, sender, commit);
       case Command.WriteRows write -> SmallCommits.openAndCommit(draft, sender, write);
       case Command.Describe it ->
-          draft.recorder.addAtCommit(draft.write(it.write()).id(), it.action());
+          draft.recorder.addAtCommit(
+              it.write(), EventTables.of(it.action(), draft.write(it.write()), draft));
       case Command.Abort abort -> Writes.end(draft, draft.write(abort.write()));
       case Command.CreateTable create -> Tables.create(draft, create);
       case Command.DropTable drop -> Tables.drop(draft, drop);

@@ -81,6 +81,8 @@ public final class Sites {
       // A backup's tags belong to no user, and to one site.
       case Command.CreateTag tag -> !tag.user().isEmpty();
       case Command.DropTag drop -> !state.tag(drop.name()).user().isEmpty();
+      // A fenced primary's stream has ended.
+      case Command.Tick it -> !it.failedLogins().isEmpty() && state.site().fence() != null;
       case Command.ChangeConsumer it ->
           it.change() instanceof ConsumerChange.Create create
               ? !create.tables().isEmpty()
@@ -118,7 +120,6 @@ public final class Sites {
           false;
       // Each site looks after its own nodes, copies, cold files and sessions.
       case Command.Decided _,
-          Command.Tick _,
           Command.NoteFence _,
           Command.OfSite _,
           Command.TakeAdvisoryLock _,

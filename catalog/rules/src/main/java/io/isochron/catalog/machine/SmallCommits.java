@@ -26,6 +26,7 @@ final class SmallCommits {
     Writes.openLate(draft, sender, command.open());
     OpenWrite write = draft.write(draft.index);
     Writes.end(draft, write);
+    draft.recorder.actFor(write.actors());
     save(draft, write, command.rows(), command.fingerprint());
   }
 

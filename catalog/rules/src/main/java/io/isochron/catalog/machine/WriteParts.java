@@ -155,5 +155,6 @@ final class WriteParts {
     Writes.showAlive(draft, sender);
     draft.put(write.withGateway(sender));
     Writes.admit(draft, write.id(), takeOver.login());
+    Actors.join(draft, write.id(), takeOver.actor(), takeOver.login());
   }
 }

@@ -120,6 +120,7 @@ final class Writes {
             List.of()),
         open.claim());
     admit(draft, draft.index, open.login());
+    Actors.open(draft, draft.index, open.actor());
   }
 
   /** Lets a user work on a write of their role, which ends if they lose that. */
@@ -331,6 +332,9 @@ final class Writes {
         write.withStreams(Draft.persistent(write.streams()).plus(stream, sender), write.staged()),
         new Command.Claim(open.tables(), open.readDelta(), null, true));
     admit(draft, write.id(), open.login());
+    if (!open.ofOwner()) {
+      Actors.join(draft, write.id(), open.actor(), open.login());
+    }
   }
 
   static void closeStream(Draft draft, Boot sender, Command.CloseStream close) {

@@ -114,6 +114,11 @@ public record CatalogState(
             .findAny();
   }
 
+  /** The table that had a name at a delta, or else that lost it by that delta. */
+  public Optional<Table> tableAround(String name, long delta) {
+    return table(name, delta).or(() -> table(name, delta - 1));
+  }
+
   /**
    * The id of the next table that is created with the commit of an open write, or 0 if that has
    * none left. For write 0, that of any other.

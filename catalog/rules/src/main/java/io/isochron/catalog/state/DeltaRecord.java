@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param rowCount the changes that were sent, counting a key that was sent twice as two
  * @param fingerprint what the client said of its input, so that a retry can be told from a reuse
  * @param kind {@code write}, or that of the event which it is; null if format 1 recorded it
+ * @param actors the connections that worked on it, its opener first; none if no client did, or if
+ *     it began before format 5
  */
 public record DeltaRecord(
     long delta,
@@ -21,7 +23,8 @@ public record DeltaRecord(
     List<String> tables,
     long rowCount,
     @Nullable String fingerprint,
-    @Since(2) @Nullable String kind) {
+    @Since(2) @Nullable String kind,
+    @Since(5) List<Actor> actors) {
   /** The kind of a delta that only changed rows as it was told to. */
   public static final String WRITE = "write";
 
@@ -31,8 +34,21 @@ public record DeltaRecord(
   /** The same, where a standby has taken over from a primary that it could not fence. */
   public static final String PROMOTE = "promote";
 
+  public DeltaRecord(
+      long delta,
+      Instant committedAt,
+      long write,
+      @Nullable String label,
+      String user,
+      List<String> tables,
+      long rowCount,
+      @Nullable String fingerprint,
+      @Nullable String kind) {
+    this(delta, committedAt, write, label, user, tables, rowCount, fingerprint, kind, List.of());
+  }
+
   public DeltaRecord ofKind(String known) {
     return new DeltaRecord(
-        delta, committedAt, write, label, user, tables, rowCount, fingerprint, known);
+        delta, committedAt, write, label, user, tables, rowCount, fingerprint, known, actors);
   }
 }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param parts the numbered parts that have finished, each with the stream that counts for it
  * @param logins those who have worked on it under its user as their role
  * @param basis null until it is shared
+ * @param actors as in the {@link DeltaRecord} that it will be
  */
 public record OpenWrite(
     long id,
@@ -44,7 +45,8 @@ public record OpenWrite(
     @Since(3) @Nullable Branch branch,
     @Since(3) Map<Integer, Long> parts,
     @Since(4) List<Login> logins,
-    @Since(4) @Nullable WriteBasis basis) {
+    @Since(4) @Nullable WriteBasis basis,
+    @Since(5) List<Actor> actors) {
 
   /** One that has no basis yet. */
   public OpenWrite(
@@ -81,7 +83,8 @@ public record OpenWrite(
         branch,
         parts,
         logins,
-        null);
+        null,
+        List.of());
   }
 
   /** Refuses a gateway that has lost it to another. */
@@ -129,6 +132,12 @@ public record OpenWrite(
     List<Login> all = Stream.concat(logins.stream(), Stream.of(login)).distinct().toList();
     Copy copy = new Copy();
     copy.logins = all;
+    return copy.made();
+  }
+
+  public OpenWrite withActors(List<Actor> all) {
+    Copy copy = new Copy();
+    copy.actors = all;
     return copy.made();
   }
 
@@ -202,6 +211,7 @@ public record OpenWrite(
     Map<Integer, Long> parts = parts();
     List<Login> logins = logins();
     @Nullable WriteBasis basis = basis();
+    List<Actor> actors = actors();
 
     OpenWrite made() {
       return new OpenWrite(
@@ -221,7 +231,8 @@ public record OpenWrite(
           branch,
           parts,
           logins,
-          basis);
+          basis,
+          actors);
     }
   }
 }

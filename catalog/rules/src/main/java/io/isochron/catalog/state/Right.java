@@ -1,5 +1,6 @@
 package io.isochron.catalog.state;
 
+import io.isochron.core.bytes.Since;
 import java.util.List;
 
 /** What a user may be allowed to do with something. */
@@ -17,7 +18,10 @@ public enum Right {
   DELETE,
   TRUNCATE,
   /** To name the things in a schema. Every user may in {@code public}. */
-  USAGE;
+  USAGE,
+  /** To see the deltas, tags and events of a table, and who made them, but none of its rows. */
+  @Since(5)
+  AUDIT;
 
   /** The ways to change a table's rows. */
   public static final List<Right> CHANGES = List.of(INSERT, UPDATE, DELETE, TRUNCATE);

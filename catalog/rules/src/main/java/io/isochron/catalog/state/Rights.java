@@ -141,7 +141,7 @@ public final class Rights {
     return sees(delta) || IngestLabels.tableOf(state, delta.label()).filter(this::sees).isPresent();
   }
 
-  /** An event names things that may since have passed to others, so only its doer sees it. */
+  /** Whether an event is the user's own. The auditors of its tables see it too. */
   public boolean sees(EventRecord event) {
     String doer = event.user();
     return superuser || doer != null && controls(doer, event.happenedAt());
@@ -150,13 +150,7 @@ public final class Rights {
   /** The names of those of a delta's tables that the user sees, unless they have been purged. */
   public List<String> seenTables(DeltaRecord delta) {
     return delta.tables().stream()
-        .filter(
-            table ->
-                state
-                    .table(table, delta.delta())
-                    .or(() -> state.table(table, delta.delta() - 1))
-                    .filter(this::sees)
-                    .isPresent())
+        .filter(table -> state.tableAround(table, delta.delta()).filter(this::sees).isPresent())
         .toList();
   }
 

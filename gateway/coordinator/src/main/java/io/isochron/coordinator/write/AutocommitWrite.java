@@ -1,6 +1,7 @@
 package io.isochron.coordinator.write;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Actor;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.Patch;
@@ -30,6 +31,7 @@ public final class AutocommitWrite {
   private final Writes writes;
   private final String user;
   private final @Nullable Login login;
+  private final @Nullable Actor actor;
   private final int table;
   private final CatalogState known;
   private final Duration maxWait;
@@ -45,12 +47,14 @@ public final class AutocommitWrite {
       Writes writes,
       String user,
       @Nullable Login login,
+      @Nullable Actor actor,
       int table,
       CatalogState known,
       Duration maxWait) {
     this.writes = writes;
     this.user = user;
     this.login = login;
+    this.actor = actor;
     this.table = table;
     this.known = known;
     this.maxWait = maxWait;
@@ -154,7 +158,13 @@ public final class AutocommitWrite {
   private Command.OpenLate asOpen(@Nullable String label) {
     return new Command.OpenLate(
         new Command.Open(
-            user, new Command.Claim(List.of(table), null, label, false), true, 0, false, login),
+            user,
+            new Command.Claim(List.of(table), null, label, false),
+            true,
+            0,
+            false,
+            login,
+            actor),
         known.lastDelta(),
         unread,
         known.stampedAt(),

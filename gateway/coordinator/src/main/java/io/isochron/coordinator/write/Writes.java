@@ -5,6 +5,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.LogZones;
 import io.isochron.catalog.machine.Branches;
+import io.isochron.catalog.state.Actor;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.Node;
@@ -119,8 +120,13 @@ public final class Writes {
 
   /** Begins one statement's write to a table as it is in a state, and tells nobody yet. */
   public AutocommitWrite unlocked(
-      String user, @Nullable Login login, int table, CatalogState known, Duration maxWait) {
-    return new AutocommitWrite(this, user, login, table, known, maxWait);
+      String user,
+      @Nullable Login login,
+      @Nullable Actor actor,
+      int table,
+      CatalogState known,
+      Duration maxWait) {
+    return new AutocommitWrite(this, user, login, actor, table, known, maxWait);
   }
 
   /**
@@ -144,11 +150,13 @@ public final class Writes {
       long write,
       String user,
       @Nullable Login login,
+      @Nullable Actor actor,
       int table,
       @Nullable Long readDelta,
       Duration maxWait) {
     return openStream(
-        new Command.OpenStream(write, user, List.of(table), readDelta, login), maxWait);
+        new Command.OpenStream(write, user, List.of(table), readDelta, login, false, actor),
+        maxWait);
   }
 
   /**
@@ -161,19 +169,21 @@ public final class Writes {
       long write,
       String user,
       @Nullable Login login,
+      @Nullable Actor actor,
       int table,
       @Nullable Long readDelta,
       int part,
       Duration maxWait) {
     Command.OpenStream stream =
-        new Command.OpenStream(write, user, List.of(table), readDelta, login);
+        new Command.OpenStream(write, user, List.of(table), readDelta, login, false, actor);
     long index = leases.take(new Command.OpenPart(stream, part), maxWait);
     return new JoinedStream(this, write, PartStreams.id(write, part, index), maxWait);
   }
 
   /** Becomes the gateway of a shared write. The one before can no longer end it. */
-  public Write takeOver(long write, String user, @Nullable Login login, Duration maxWait) {
-    long epoch = leases.takeOver(new Command.TakeOver(write, user, login), maxWait);
+  public Write takeOver(
+      long write, String user, @Nullable Login login, @Nullable Actor actor, Duration maxWait) {
+    long epoch = leases.takeOver(new Command.TakeOver(write, user, login, actor), maxWait);
     try {
       OpenWrite open = Write.requireOpen(peers.catalog().state(), write);
       Command.Claim claim = new Command.Claim(open.tables(), null, open.label(), true);

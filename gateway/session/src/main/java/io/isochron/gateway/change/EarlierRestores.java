@@ -54,11 +54,11 @@ final class EarlierRestores implements Supplier<List<EarlierRestores.Restore>> {
                 long delta = it.latestDelta();
                 List<String> names = List.of(whole.nameAt(delta), whole.nameAt(delta - 1));
                 for (String name : names) {
-                  if (it.action().equals(event(name, old.delta()))) {
+                  if (it.action().says(event(name, old.delta()))) {
                     deltas.add(delta);
                   }
                 }
-                if (it.action().equals(sequel(names.getFirst()))
+                if (it.action().says(sequel(names.getFirst()))
                     || !names.getFirst().equals(names.getLast())) {
                   unclear.add(delta);
                 }

@@ -10,6 +10,7 @@ import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.VolatileCalls;
@@ -85,6 +86,12 @@ public final class Granting {
 
   /** A sequence may be named as a table is. */
   private static List<Right> rights(Statement.Grant statement, Securable thing) {
+    if (thing.kind() != Securable.Kind.TABLE
+        && statement.on() instanceof Granted.Named
+        && statement.privileges().contains(Privilege.AUDIT)) {
+      throw SqlState.INVALID_GRANT.error(
+          "invalid privilege type AUDIT for a view or a sequence; grant it on a table");
+    }
     return statement.privileges().stream()
         .flatMap(
             it ->
@@ -123,11 +130,17 @@ public final class Granting {
       case DELETE -> Stream.of(Right.DELETE);
       case TRUNCATE -> Stream.of(Right.TRUNCATE);
       case OWNER -> Stream.of(Right.OWNER);
+      case AUDIT -> {
+        Format.requireVersion(5, "the right AUDIT");
+        yield Stream.of(Right.AUDIT);
+      }
       case ALL ->
           Stream.concat(
               onSchema
                   ? Stream.of(Right.CREATE, Right.USAGE)
-                  : Stream.of(Right.SELECT, Right.WRITE),
+                  : statement.revoke() && Format.written() >= 5
+                      ? Stream.of(Right.SELECT, Right.WRITE, Right.AUDIT)
+                      : Stream.of(Right.SELECT, Right.WRITE),
               statement.revoke() ? Stream.of(Right.OWNER) : Stream.empty());
     };
   }

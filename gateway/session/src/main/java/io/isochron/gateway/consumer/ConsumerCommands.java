@@ -32,7 +32,7 @@ public final class ConsumerCommands {
     CatalogState state = session.fresh();
     Command command =
         new Command.ChangeConsumer(
-            statement.name(), session.user(), change(session, state, statement));
+            statement.name(), session.user(), change(session, state, statement), session.actor());
     try {
       session.cluster().writes().run(command, session.settings().maxWait());
     } catch (IsochronException e) {

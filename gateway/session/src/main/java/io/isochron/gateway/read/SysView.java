@@ -9,11 +9,8 @@ import static io.isochron.core.schema.DataType.TIMESTAMPTZ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.catalog.EngineList;
-import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdRange;
-import io.isochron.catalog.state.DeltaRecord;
-import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
@@ -61,7 +58,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ImmutableEnumChecker") // The lists of columns are immutable.
 enum SysView {
   DELTAS(
-      "delta committed_at label user_name tables row_count fingerprint write_id kind",
+      "delta committed_at label user_name tables row_count fingerprint write_id kind login client_addr application_name",
       BIGINT,
       TIMESTAMPTZ,
       TEXT,
@@ -70,17 +67,23 @@ enum SysView {
       BIGINT,
       TEXT,
       BIGINT,
+      TEXT,
+      TEXT,
+      TEXT,
       TEXT),
   RECENT_DELTAS(DELTAS),
   EVENTS(
-      "happened_at latest_delta user_name kind object detail event",
+      "happened_at latest_delta user_name kind object detail event login client_addr application_name",
       TIMESTAMPTZ,
       BIGINT,
       TEXT,
       TEXT,
       TEXT,
       TEXT,
-      BIGINT),
+      BIGINT,
+      TEXT,
+      TEXT,
+      TEXT),
   WRITES(
       "write_id label user_name tables opened_at gateway streams",
       BIGINT,
@@ -247,7 +250,7 @@ enum SysView {
               ? labelled(
                   cluster,
                   session.settings(),
-                  rights,
+                  new AuditRows(state, rights),
                   new String(label.get(0), UTF_8),
                   state.lastDelta())
               : deltas(cluster, session.settings(), rights, state, Long.MAX_VALUE);
@@ -257,7 +260,7 @@ enum SysView {
               0,
               state.audit().lastEvent(),
               after -> cluster.catalog().events(after, cluster.deadline(session.settings())),
-              event -> Stream.of(event).filter(rights::sees).map(SysView::row));
+              new AuditRows(state, rights)::of);
       case WRITES ->
           cursor(
               state.writes().values().stream()
@@ -354,11 +357,11 @@ enum SysView {
   }
 
   private RowCursor labelled(
-      Cluster cluster, Settings settings, Rights rights, String label, long last) {
+      Cluster cluster, Settings settings, AuditRows audit, String label, long last) {
     return cursor(
         cluster.catalog().labelled(label, cluster.deadline(settings)).stream()
             .filter(delta -> delta.delta() <= last)
-            .flatMap(delta -> rows(delta, rights)));
+            .flatMap(audit::of));
   }
 
   /** The last so many of a state's deltas. */
@@ -375,7 +378,7 @@ enum SysView {
                     state.gaps().numberOf(given),
                     (int) Math.min(Batch.ROWS, last - given),
                     cluster.deadline(settings)),
-        delta -> rows(delta, rights));
+        new AuditRows(state, rights)::of);
   }
 
   /** What is kept for ever comes a page at a time. Its records are counted from 1. */
@@ -406,38 +409,6 @@ enum SysView {
 
   private static boolean isLiving(Table table) {
     return table.droppedAt() == 0;
-  }
-
-  /** Of a delta that also changed tables that the user does not see, only a part is shown. */
-  private static Stream<List<@Nullable Object>> rows(DeltaRecord delta, Rights rights) {
-    boolean whole = rights.sees(delta);
-    List<String> tables = whole ? delta.tables() : rights.seenTables(delta);
-    boolean labelled = whole || rights.seesLabel(delta);
-    return !labelled && tables.isEmpty()
-        ? Stream.empty()
-        : Stream.of(
-            Cells.row(
-                delta.delta(),
-                delta.committedAt(),
-                labelled ? delta.label() : null,
-                delta.user(),
-                String.join(",", tables),
-                whole ? delta.rowCount() : null,
-                labelled ? delta.fingerprint() : null,
-                delta.write(),
-                delta.kind()));
-  }
-
-  private static List<@Nullable Object> row(EventRecord event) {
-    AuditEvent action = event.action();
-    return Cells.row(
-        event.happenedAt(),
-        event.latestDelta(),
-        event.user(),
-        action.kind(),
-        action.object(),
-        action.detail(),
-        event.number());
   }
 
   private static List<@Nullable Object> row(OpenWrite write, CatalogState state) {

@@ -2,6 +2,7 @@ package io.isochron.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.state.Actor;
 import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.WriteBasis;
@@ -12,6 +13,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ final class JoinedWrite {
   private final Cluster cluster;
   private final String user;
   private final @Nullable Login login;
+  private final Supplier<@Nullable Actor> actor;
 
   /** Null while the transaction has no such write to answer for. */
   private @Nullable Long id;
@@ -35,7 +38,9 @@ final class JoinedWrite {
   /** A delta before the transaction's last change to the write. */
   private @Nullable Long changedAfter;
 
-  JoinedWrite(Cluster cluster, String user, @Nullable Login login) {
+  JoinedWrite(
+      Cluster cluster, String user, @Nullable Login login, Supplier<@Nullable Actor> actor) {
+    this.actor = actor;
     this.cluster = cluster;
     this.user = user;
     this.login = login;
@@ -88,10 +93,15 @@ final class JoinedWrite {
       int part =
           Math.clamp(Long.parseLong(settings.get(Setting.WRITE_PART)), -1, Integer.MAX_VALUE);
       stream =
-          cluster.writes().joinPart(id(), user, login, table, readDelta, part, settings.maxWait());
+          cluster
+              .writes()
+              .joinPart(id(), user, login, actor.get(), table, readDelta, part, settings.maxWait());
     } else {
       isPart = false;
-      stream = cluster.writes().join(id(), user, login, table, readDelta, settings.maxWait());
+      stream =
+          cluster
+              .writes()
+              .join(id(), user, login, actor.get(), table, readDelta, settings.maxWait());
       changedAfter = before;
     }
     try {

@@ -118,7 +118,7 @@ public final class SessionSequences {
                 "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
                     .formatted(value, sequence.name(), options.min(), options.max()));
           }
-          var _ = run(new Command.SetCounter(sequence, write(), value, isCalled));
+          var _ = run(new Command.SetCounter(sequence, write(), value, isCalled, session.actor()));
           drawn.remove(sequence.id());
           returned.remove(sequence.id());
           cached.remove(sequence.id());

@@ -2,6 +2,7 @@ package io.isochron.gateway.session;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.isochron.catalog.state.Actor;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Table;
@@ -24,6 +25,7 @@ import io.isochron.pgwire.Client;
 import io.isochron.pgwire.Session;
 import io.isochron.pgwire.Startup;
 import io.isochron.sql.statement.Statement;
+import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -149,6 +151,18 @@ public final class SessionState {
   /** The user who logged in, whatever role they have taken. */
   public Identity login() {
     return login;
+  }
+
+  /** This connection as deltas and events record it; null while the cluster's version cannot. */
+  public @Nullable Actor actor() {
+    if (cluster.catalog().state().formatVersion() < 5) {
+      return null;
+    }
+    InetSocketAddress address = client.address();
+    return Actor.of(
+        login.name(),
+        address == null ? null : address.getHostString(),
+        settings().get(Setting.APPLICATION_NAME));
   }
 
   public Identity identity() {
@@ -345,7 +359,8 @@ public final class SessionState {
   /** The open transaction, which begins now if there is none. */
   public Transaction transaction() {
     if (transaction == null) {
-      transaction = new Transaction(cluster, memory(), identity(), settings, this::patience);
+      transaction =
+          new Transaction(cluster, memory(), identity(), this::actor, settings, this::patience);
     }
     return transaction;
   }

@@ -3,6 +3,7 @@ package io.isochron.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Actor;
 import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Login;
@@ -64,6 +65,7 @@ public final class Transaction {
   private final Account memory;
 
   private final Login login;
+  private final Supplier<@Nullable Actor> actor;
 
   /** Whether the catalog can end its write as its user loses the role. */
   private final boolean catalogKnowsLogins = Format.written() >= 4;
@@ -123,8 +125,10 @@ public final class Transaction {
       Cluster cluster,
       Account memory,
       Identity identity,
+      Supplier<@Nullable Actor> actor,
       SessionSettings scopes,
       Supplier<TableQueues.Patience> patience) {
+    this.actor = actor;
     this.scopes = scopes;
     this.patience = patience;
     this.cluster = cluster;
@@ -132,7 +136,7 @@ public final class Transaction {
     login = identity.user();
     user = identity.name();
     role = user;
-    joined = new JoinedWrite(cluster, user, loginToTell());
+    joined = new JoinedWrite(cluster, user, loginToTell(), actor);
     startedAt = cluster.scheduler().now();
   }
 
@@ -553,7 +557,9 @@ public final class Transaction {
   public AutocommitWrite beginUnlocked(Table table, CatalogState known, Settings settings) {
     readSet = new ReadSet(this, table.id(), ReadSet.Binding.WITH_STAND_INS);
     unlocked =
-        cluster.writes().unlocked(user, loginToTell(), table.id(), known, settings.maxWait());
+        cluster
+            .writes()
+            .unlocked(user, loginToTell(), actor.get(), table.id(), known, settings.maxWait());
     return unlocked;
   }
 
@@ -603,7 +609,7 @@ public final class Transaction {
     role = currentRole;
     if (!role.equals(user) && !holdsWrite()) {
       user = role;
-      joined = new JoinedWrite(cluster, user, loginToTell());
+      joined = new JoinedWrite(cluster, user, loginToTell(), actor);
     }
   }
 
@@ -765,7 +771,7 @@ public final class Transaction {
           "resume_write() must begin its transaction, on a connection that has joined no write");
     }
     Format.requireVersion(4, "resume_write()");
-    write = cluster.writes().takeOver(id, user, loginToTell(), settings.maxWait());
+    write = cluster.writes().takeOver(id, user, loginToTell(), actor.get(), settings.maxWait());
     lastShared = write;
     snapshot = write.basis() == null ? null : write.basis().readDelta();
     overlay().share();
@@ -802,7 +808,8 @@ public final class Transaction {
     }
     String label = labelled ? settings.ifSet(Setting.LABEL) : null;
     Command.Claim claim = new Command.Claim(List.of(), snapshot, label, false);
-    Command.Open open = new Command.Open(user, claim, !explicit, 0, true, loginToTell());
+    Command.Open open =
+        new Command.Open(user, claim, !explicit, 0, true, loginToTell(), actor.get());
     write = cluster.writes().open(open, settings.maxWait());
     return write;
   }
@@ -831,7 +838,7 @@ public final class Transaction {
         new Command.Claim(tables, readDelta, settings.ifSet(Setting.LABEL), shared);
     if (write == null) {
       Command.Open open =
-          new Command.Open(user, claim, !explicit && !shared, 0, false, loginToTell());
+          new Command.Open(user, claim, !explicit && !shared, 0, false, loginToTell(), actor.get());
       write = inTurn(tables, settings, () -> cluster.writes().open(open, settings.maxWait()));
     } else {
       Write held = write;

@@ -261,6 +261,7 @@ public sealed interface Statement {
     OWNER,
     CREATE,
     USAGE,
+    AUDIT,
     ALL
   }
 

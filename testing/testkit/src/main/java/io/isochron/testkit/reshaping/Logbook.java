@@ -20,6 +20,7 @@ public final class Logbook {
   }
 
   static final String LABEL = "reshaping ";
+  static final String ROLE = "reshaper";
 
   /** By label, each transaction that may have committed. */
   final Map<String, List<Done>> sent = new ConcurrentHashMap<>();
@@ -35,6 +36,20 @@ public final class Logbook {
     link.run(
         "CREATE SCHEMA IF NOT EXISTS aside; CREATE TABLE IF NOT EXISTS aside.marks "
             + Steps.COLUMNS);
+    if (link.run("SELECT 1 FROM sys.users WHERE user_name = '%s'".formatted(ROLE)).isEmpty()) {
+      try {
+        link.run("CREATE ROLE %s SUPERUSER".formatted(ROLE));
+      } catch (Link.Refused e) {
+        if (!e.state.equals("42710")) {
+          throw e; // Else an earlier try has got there after all.
+        }
+      }
+    }
+  }
+
+  /** Whether the transaction of a label runs under another role than its login's. */
+  static boolean takesRole(String label) {
+    return label.hashCode() % 2 == 0;
   }
 
   public int commits() {
@@ -68,6 +83,7 @@ public final class Logbook {
     }
     try {
       Lives.require(labels.values().containsAll(acknowledged), "a commit is lost", acknowledged);
+      requireAuthors(link);
       Lives lives = new Lives();
       labels.forEach((delta, label) -> replay(lives, delta, label));
       List<Reading> last =
@@ -90,6 +106,23 @@ public final class Logbook {
                       "%d (%s): %s".formatted(it.getKey(), it.getValue(), sent.get(it.getValue())))
               .collect(Collectors.joining("\n", e.getMessage() + ", after\n", "")),
           e);
+    }
+  }
+
+  /** Each transaction has given its label as its application's name. */
+  private static void requireAuthors(Link link) {
+    String login = link.run("SELECT session_user").getFirst();
+    for (String query :
+        List.of(
+            "SELECT label, user_name, login, application_name FROM sys.deltas",
+            "SELECT label, e.user_name, e.login, e.application_name FROM sys.deltas JOIN sys.events e ON happened_at = committed_at")) {
+      for (String row : link.run(query + " WHERE label LIKE '" + LABEL + "%'")) {
+        String label = row.substring(0, row.indexOf('\t'));
+        Lives.require(
+            row.equals(String.join("\t", label, takesRole(label) ? ROLE : login, login, label)),
+            "a delta or an event names the wrong author",
+            row);
+      }
     }
   }
 

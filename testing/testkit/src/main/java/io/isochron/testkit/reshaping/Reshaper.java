@@ -66,7 +66,9 @@ public final class Reshaper {
             "SELECT replace(table_schema || '.', 'public.', '') || table_name FROM information_schema.tables WHERE table_schema IN ('public', 'aside')");
     Steps steps = new Steps(random, () -> book.anyDelta(random), living);
     String label = Logbook.LABEL + number + "." + labels++;
-    link.run("SET label = '%s'".formatted(label));
+    link.run(
+        "SET label = '%1$s'; SET application_name = '%1$s'; SET ROLE %2$s"
+            .formatted(label, Logbook.takesRole(label) ? Logbook.ROLE : "NONE"));
     List<Step> first = steps.next();
     if (first.size() == 1 && first.getFirst().makesDelta() && random.nextBoolean()) {
       book.sent.put(label, List.of(new Logbook.Done(first.getFirst(), List.of())));
