@@ -92,6 +92,18 @@ class AuthorsTest extends WithUsers {
   }
 
   @Test
+  void aDefinitionInASharedWriteIsItsOwnersAlone() throws SQLException {
+    letAnnActAsBob();
+    bob.run("BEGIN; GRANT SELECT ON #_t TO #_ann");
+    ann.run("SET write = " + bob.run("SELECT write_id()"));
+    ann.run("UPSERT INTO #_t VALUES (1, 1)");
+
+    assertThat(authorOf(bob.commit("COMMIT"))).startsWith("_bob,_bob,_ann,");
+    assertThat(one.run("SELECT login FROM sys.events WHERE kind = 'grant' AND object = '#_t'"))
+        .isEqualTo(table + "_bob");
+  }
+
+  @Test
   void anAuditorSeesDeltasTagsAndEventsButNoRow() throws SQLException {
     one.run("SET application_name = 'books'; CREATE TABLE #_secret (id INTEGER PRIMARY KEY)");
     long written = one.commit("INSERT INTO #_t VALUES (1, 1)");

@@ -244,12 +244,10 @@ class RandomMigrationsTest extends GatewayTest {
         expect(
             "SELECT id FROM changes('%s', %d, %d) ORDER BY 1"
                 .formatted(name, first, deltas.lastKey()),
-            then.rebuilds != table.rebuilds
-                ? NO_TABLE
-                : IntStream.range(0, KEYS)
-                    .filter(key -> !Objects.equals(then.rows.get(key), table.rows.get(key)))
-                    .mapToObj(Integer::toString)
-                    .collect(Collectors.joining(";")));
+            IntStream.range(0, KEYS)
+                .filter(key -> !Objects.equals(then.rows.get(key), table.rows.get(key)))
+                .mapToObj(Integer::toString)
+                .collect(Collectors.joining(";")));
       }
     }
   }

@@ -93,8 +93,7 @@ class ShardCountTest extends GatewayTest {
           SqlState.INVALID_PARAMETER,
           "CREATE TABLE #_x" + COLUMNS + " WITH (shards = " + shards + ")");
     }
-    one.refuses(SqlState.NOT_SUPPORTED, "ALTER TABLE # SET (shards = 128)");
-    one.refuses(SqlState.NOT_SUPPORTED, "ALTER TABLE # RESET (shards)");
+    one.refuses(SqlState.INVALID_PARAMETER, "ALTER TABLE # SET (shards = 100)");
     assertThat(two.run("SELECT shards FROM sys.tables WHERE table_name = '#'")).isEqualTo("64");
   }
 }

@@ -109,11 +109,14 @@ class TableIdentityTest extends WithUsers {
   }
 
   @Test
-  void changesAcrossARebuildAreRefusedUnderAnyName() throws SQLException {
+  void changesCrossARebuildUnderAnyName() throws SQLException {
     long rebuilt = one.commit(REBUILD);
     long last = one.commit("DELETE FROM # WHERE id = 2; " + RENAME);
     String since = "SELECT id FROM changes('#_new', %d, " + last + ")";
-    two.refuses(SqlState.UNDEFINED_TABLE, since.replace("%d", "" + loaded));
+    assertThat(two.run(since.replace("%d", "" + loaded))).isEqualTo("2");
+    two.refuses(
+        SqlState.UNDEFINED_TABLE,
+        since.replace("%d", "" + loaded).replace("changes", "each_change"));
     assertThat(two.run(since.replace("%d", "" + rebuilt))).isEqualTo("2");
     assertThat(two.run(since.replace("%d", "0"))).isEqualTo("1");
   }

@@ -6,6 +6,7 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
+import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.sql.lex.Lexer;
 import io.isochron.sql.statement.Operand;
@@ -103,7 +104,32 @@ public interface Tables {
     }
   }
 
-  record Stored(int id, String name, Schema schema) implements Relation {}
+  /**
+   * A table.
+   *
+   * @param generations oldest first, if the versions or changes that are read lie in several
+   */
+  record Stored(int id, String name, Schema schema, List<Generation> generations)
+      implements Relation {
+    public Stored(int id, String name, Schema schema) {
+      this(id, name, schema, List.of());
+    }
+  }
+
+  /**
+   * A table's storage from one rebuild to the next, and the deltas at which it is read.
+   *
+   * @param createdAt the rebuild that began it, or 0 for the first that is read
+   * @param values over its columns, one for each column of the table that is read
+   */
+  record Generation(
+      int id, Schema schema, long createdAt, long first, long last, List<Expr> values) {
+    /** As a first delta, the oldest that is retained. */
+    public static final long OLDEST = -1;
+
+    /** As a last delta, the statement's own. */
+    public static final long STATEMENTS = -1;
+  }
 
   /** An enum. */
   record Type(String name, DataType type) implements Relation {}

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.feed.StateDigest;
 import io.isochron.catalog.format4.Rules;
+import io.isochron.catalog.machine.Branches;
 import io.isochron.catalog.machine.Decision;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Labels;
@@ -12,6 +13,7 @@ import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.machine.Result;
 import io.isochron.catalog.machine.Step;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Table;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
 import java.util.List;
@@ -37,15 +39,28 @@ final class SideBySide {
         new StateDigest(Format.CURRENT), logged.effectOn(before).step(), decided, "its result");
 
     Step frozen = Rules.apply(before, decided.state().index(), decision.asked(), Labels.NONE);
-    if (!isUnknownTo(frozen) && !tellsOfFailedLogins(decision.asked().request())) {
+    if (!isUnknownTo(frozen) && !hasNewWords(before, decision.asked().request())) {
       requireSame(FORMAT_4, frozen, decided, "the frozen rules");
     }
   }
 
-  private static boolean tellsOfFailedLogins(Request request) {
+  /** The frozen rules have no event for a failed login, and another for a change of shards. */
+  private static boolean hasNewWords(CatalogState before, Request request) {
     return request instanceof Request.Submit submit
-        && submit.command() instanceof Command.Tick tick
-        && !tick.failedLogins().isEmpty();
+        && switch (submit.command()) {
+          case Command.Tick tick -> !tick.failedLogins().isEmpty();
+          case Command.Define define ->
+              define.parts().stream().anyMatch(it -> changesShards(before, it.command()));
+          default -> false;
+        };
+  }
+
+  private static boolean changesShards(CatalogState before, Command command) {
+    if (!(command instanceof Command.RebuildTable rebuild)) {
+      return false;
+    }
+    Table old = Branches.findPlaced(before, rebuild.table());
+    return old != null && old.shardCount() != rebuild.schema().shards();
   }
 
   private static boolean isUnknownTo(Step frozen) {

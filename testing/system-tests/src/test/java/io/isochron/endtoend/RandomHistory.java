@@ -111,6 +111,7 @@ final class RandomHistory {
       queries.add(
           "SELECT sys_from, sys_to, * FROM $.%s FOR SYSTEM_TIME ALL WHERE id < 1100"
               .formatted(table));
+      queries.add("SELECT sys_from, * FROM $.%s WHERE id < 1100".formatted(table));
       for (long delta = firstDelta; delta <= last; delta++) {
         queries.add(
             "SELECT count(*), sum(id), sum(n), sum(sys_from) FROM $.%s FOR SYSTEM_TIME AS OF DELTA %d"
@@ -130,12 +131,12 @@ final class RandomHistory {
     assertThat(answered).isGreaterThan(queries.size() / 4);
   }
 
-  /** The rows in order, or else the code for a table that does not exist. */
+  /** The rows in order, or else the code for a missing table or for history past a conversion. */
   private List<String> outcome(Client client, String query) throws SQLException {
     try {
       return client.rows(query.replace("$", schema)).stream().sorted().toList();
     } catch (SQLException e) {
-      if (!e.getSQLState().equals("42P01")) {
+      if (!e.getSQLState().matches(query.contains("SYSTEM_TIME ALL") ? "42P01|0A000" : "42P01")) {
         throw e;
       }
       return List.of(e.getSQLState());

@@ -335,9 +335,12 @@ public final class Branches {
       Columns.requireRoom(draft);
     }
     Writes.endUnpermitted(draft);
+    // Only the connection that opened a write can define anything in it.
+    draft.recorder.actFor(write.actors().stream().limit(1).toList());
     for (AuditEvent event : branch.events()) {
       draft.recorder.add(write.user(), event, KINDS_OF_DELTAS.contains(event.kind()));
     }
+    draft.recorder.actFor(write.actors());
     return names;
   }
 

@@ -81,6 +81,9 @@ final class Rebuilds {
     return retyped(old, now)
         .map(it -> "rewrite column " + it.name() + " as " + it.type())
         .findAny()
-        .orElse("change the primary key");
+        .orElse(
+            old.shards() == now.shards()
+                ? "change the primary key"
+                : "change the shards from %d to %d".formatted(old.shards(), now.shards()));
   }
 }

@@ -17,6 +17,7 @@ import io.isochron.coordinator.write.StagedRows;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Column;
@@ -350,12 +351,12 @@ public final class Alterations {
     List<String> named = new ArrayList<>(reset);
     named.addAll(set.keySet());
     Definitions.requireKnown(named);
-    for (String fixed : List.of(Definitions.SHARDS_OPTION, Definitions.SHARD_BY_OPTION)) {
-      if (named.contains(fixed)) {
-        throw SqlState.NOT_SUPPORTED.error(
-            fixed + " cannot be changed; create another table, and copy the rows into it");
-      }
+    if (named.contains(Definitions.SHARD_BY_OPTION)) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "shard_by cannot be changed; create another table, and copy the rows into it");
     }
+    int shards =
+        named.remove(Definitions.SHARDS_OPTION) ? Definitions.shards(set) : table.shardCount();
     named.remove(Definitions.FILLFACTOR_OPTION);
     boolean anyPolicy = named.removeAll(HistoryStatements.POLICIES);
     List<Command.Definition> commands = new ArrayList<>();
@@ -367,5 +368,11 @@ public final class Alterations {
       commands.add(HistoryStatements.policies(table, set, reset));
     }
     session.definitions().submit(commands);
+    if (shards != table.shardCount()) {
+      Format.requireVersion(5, "changing a table's shards");
+      session.definitions().takeLabel();
+      HeldTable held = HeldTable.take(session, table);
+      Rebuild.run(held, held.schema().withShards(shards), Map.of(), false);
+    }
   }
 }

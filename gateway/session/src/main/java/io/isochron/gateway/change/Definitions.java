@@ -221,7 +221,7 @@ public final class Definitions {
     return schema.withConstraints(List.of(new Constraint.PrimaryKey(name, ids)));
   }
 
-  private static int shards(Map<String, String> options) {
+  static int shards(Map<String, String> options) {
     String given = options.getOrDefault(SHARDS_OPTION, Integer.toString(Shards.DEFAULT)).strip();
     if (!given.matches("[0-9]{1,9}") || !Shards.isValidCount(Integer.parseInt(given))) {
       throw SqlState.INVALID_PARAMETER.error(

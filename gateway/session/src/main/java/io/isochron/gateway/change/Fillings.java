@@ -14,6 +14,7 @@ import io.isochron.core.schema.Schema;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.gateway.constraint.Expressions;
+import io.isochron.gateway.read.OldValues;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
 import java.util.List;
@@ -82,7 +83,7 @@ final class Fillings {
       if (now != null && before == null) {
         filling = backfilled(generation, now);
       } else if (now != null && before != null && filling != null && filling.value() != null) {
-        filling = of(session, OldRows.converted(value(filling, before), now.type()));
+        filling = of(session, OldValues.converted(value(filling, before), now.type()));
       }
       before = now;
     }
@@ -101,7 +102,7 @@ final class Fillings {
         first
             .schema()
             .defaults()
-            .get(OldRows.counterpart(column, first.schema()).orElseThrow().id());
+            .get(OldValues.counterpart(column, first.schema()).orElseThrow().id());
     return computed != null
         && computed.expression().text().equals(SequenceDefinitions.DRAW)
         && !whole.wasRebuiltBy(first.since());

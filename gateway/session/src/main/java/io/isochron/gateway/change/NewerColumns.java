@@ -23,6 +23,7 @@ import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.change.EarlierRestores.Restore;
 import io.isochron.gateway.constraint.Expressions;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.sql.bind.Looks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -98,7 +99,7 @@ final class NewerColumns {
       // No value shows that it came from a default that is not constant.
       List<Restore> drawing = ColumnDefaults.isConstant(byDefault) ? List.of() : restores.get();
       if (ColumnDefaults.isConstant(byDefault)) {
-        reasons.add(OldRows.alike(Comparison.NOT_DISTINCT, value, byDefault));
+        reasons.add(Looks.alike(Comparison.NOT_DISTINCT, value, byDefault));
       }
       long added = Fillings.addedAt(whole, column);
       for (Restore restore : drawing) {
@@ -114,7 +115,7 @@ final class NewerColumns {
         }
         reasons.addAll(List.of(new Expr.IsNull(value), IN_DOUBT));
       } else if (filling.kind() == Filling.Kind.SAME) {
-        reasons.add(OldRows.alike(Comparison.NOT_DISTINCT, value, Fillings.value(filling, column)));
+        reasons.add(Looks.alike(Comparison.NOT_DISTINCT, value, Fillings.value(filling, column)));
       }
       UnaryOperator<Expr> wasCarried = wasCarried(column, drawing);
       conditions.add(
@@ -210,7 +211,7 @@ final class NewerColumns {
     List<Column> alike = Stream.concat(shared.stream(), carried.stream()).toList();
     Plan before = beforeRebuild.in(alike);
     List<Expr> shown =
-        new ArrayList<>(ExprTrees.map(ExprTrees.columns(before.types()), OldRows::asShown));
+        new ArrayList<>(ExprTrees.map(ExprTrees.columns(before.types()), Looks::asShown));
     shown.add(Expr.Literal.TRUE);
     Plan marks = Plan.Aggregate.distinct(new Plan.Project(before, shown));
     List<Expr> marked =
@@ -218,7 +219,7 @@ final class NewerColumns {
     List<Expr> same = new ArrayList<>();
     for (Column column : alike) {
       Expr now = new Expr.Input(read.indexOf(ScanColumn.of(column)), column.type());
-      same.add(OldRows.alike(Comparison.NOT_DISTINCT, now, marked.get(same.size())));
+      same.add(Looks.alike(Comparison.NOT_DISTINCT, now, marked.get(same.size())));
     }
     values.add(isSettled(Exprs.not(new Expr.IsNull(marked.getLast()))));
     return new Plan.Project(

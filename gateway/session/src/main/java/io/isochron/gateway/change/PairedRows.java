@@ -21,7 +21,9 @@ import io.isochron.executor.rows.Rows;
 import io.isochron.executor.rows.Selection;
 import io.isochron.gateway.constraint.LatestRows;
 import io.isochron.gateway.constraint.Validation;
+import io.isochron.gateway.read.OldValues;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.sql.bind.Looks;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,7 +59,7 @@ final class PairedRows {
     Schema then = old.schema();
     List<Column> formerKey =
         shared.stream()
-            .filter(it -> then.isKey(OldRows.counterpart(it, then).orElseThrow()))
+            .filter(it -> then.isKey(OldValues.counterpart(it, then).orElseThrow()))
             .toList();
     boolean isKept = formerKey.size() == then.keyIds().size();
     identity =
@@ -241,7 +243,7 @@ final class PairedRows {
   private static Plan numbered(Plan rows, List<Expr> identity, List<Expr> order) {
     return new Plan.Window(
         rows,
-        ExprTrees.map(identity, OldRows::asShown),
+        ExprTrees.map(identity, Looks::asShown),
         order.stream().map(SortKey::ascending).toList(),
         List.of(
             Functions.window(
@@ -251,7 +253,7 @@ final class PairedRows {
   private static Expr alike(List<Expr> some, List<Expr> others) {
     return Exprs.and(
         IntStream.range(0, some.size())
-            .mapToObj(i -> OldRows.alike(Comparison.NOT_DISTINCT, some.get(i), others.get(i)))
+            .mapToObj(i -> Looks.alike(Comparison.NOT_DISTINCT, some.get(i), others.get(i)))
             .toList());
   }
 

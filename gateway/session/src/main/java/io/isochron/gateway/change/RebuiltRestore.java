@@ -17,7 +17,9 @@ import io.isochron.gateway.constraint.Expressions;
 import io.isochron.gateway.constraint.LatestRows;
 import io.isochron.gateway.constraint.Validation;
 import io.isochron.gateway.constraint.Violations;
+import io.isochron.gateway.read.OldValues;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.sql.bind.Looks;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -42,7 +44,7 @@ final class RebuiltRestore {
     Schema then = old.schema();
     then.columns().forEach(this::requireOnlyCast);
     for (Column column : table.schema().columns()) {
-      if (OldRows.counterpart(column, then).isPresent()) {
+      if (OldValues.counterpart(column, then).isPresent()) {
         shared.add(column);
       } else if (then.column(column.name()).isPresent()
           && !column.name().equals(Schema.HIDDEN_KEY)) {
@@ -52,14 +54,13 @@ final class RebuiltRestore {
   }
 
   private void requireOnlyCast(Column column) {
-    for (Column heir : old.whole().heirsOf(old.generation(), column.id())) {
-      if (ColumnIds.nth(heir.id()) != ColumnIds.nth(column.id())) {
-        throw SqlState.NOT_SUPPORTED
-            .error(
-                "column \"%s\" of \"%s\" has been replaced or converted since delta %d, so no cast gives its values"
-                    .formatted(heir.name(), table.name(), old.delta()))
-            .with(IsochronException.Field.HINT, Undo.byHand(old.delta()));
-      }
+    Column heir = OldValues.convertedHeir(old.whole(), old.generation(), column).orElse(null);
+    if (heir != null) {
+      throw SqlState.NOT_SUPPORTED
+          .error(
+              "column \"%s\" of \"%s\" has been replaced or converted since delta %d, so no cast gives its values"
+                  .formatted(heir.name(), table.name(), old.delta()))
+          .with(IsochronException.Field.HINT, Undo.byHand(old.delta()));
     }
   }
 
@@ -121,7 +122,7 @@ final class RebuiltRestore {
     for (Expr value : ExprTrees.columns(some.types())) {
       Comparison equal =
           columns.get(alike.size()).notNull() ? Comparison.EQUAL : Comparison.NOT_DISTINCT;
-      alike.add(OldRows.alike(equal, value, ExprTrees.shift(value, columns.size())));
+      alike.add(Looks.alike(equal, value, ExprTrees.shift(value, columns.size())));
     }
     return new Plan.Join(kind, some, others, Exprs.and(alike));
   }

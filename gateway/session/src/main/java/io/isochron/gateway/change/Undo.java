@@ -20,6 +20,7 @@ import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.constraint.Checks;
 import io.isochron.gateway.read.Cells;
+import io.isochron.gateway.read.OldValues;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.PastEvents;
 import io.isochron.gateway.read.Queries;
@@ -121,7 +122,7 @@ public final class Undo {
               : undo.stageAcross(old, earlier);
       undo.finish(EarlierRestores.event(table.name(), delta));
       if (table.schema().columns().stream()
-          .anyMatch(it -> OldRows.counterpart(it, old.schema()).isEmpty())) {
+          .anyMatch(it -> OldValues.counterpart(it, old.schema()).isEmpty())) {
         session.transaction().overlay().owe(table.id(), EarlierRestores.sequel(table.name()));
       }
       return new Result.Completed("RESTORE " + rows);

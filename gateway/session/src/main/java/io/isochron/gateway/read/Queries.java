@@ -383,7 +383,11 @@ public final class Queries {
             .flatMap(
                 relation ->
                     relation instanceof Tables.Stored stored
-                        ? Stream.ofNullable(state.get().tables().get(stored.id()))
+                        ? Stream.concat(
+                                Stream.of(stored.id()),
+                                stored.generations().stream().map(Tables.Generation::id))
+                            .distinct()
+                            .flatMap(id -> Stream.ofNullable(state.get().tables().get(id)))
                         : Stream.empty());
     return session.cluster().reads().holdHistory(tables);
   }

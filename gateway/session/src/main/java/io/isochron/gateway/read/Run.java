@@ -107,7 +107,7 @@ public class Run extends SessionContext {
 
   @Override
   public OpenTable open(TableRef reference, long[] arguments) {
-    Snapshot.Span span = snapshot.span(reference.name(), reference.period(), arguments);
+    Snapshot.Span span = snapshot.span(reference, arguments);
     if (span.table().id() != reference.id()
         || !span.table().schemaAt(span.last()).equals(reference.schema())) {
       throw SqlState.NOT_SUPPORTED.error(

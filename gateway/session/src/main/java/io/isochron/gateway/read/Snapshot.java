@@ -37,6 +37,7 @@ import io.isochron.sql.statement.TableName;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -428,7 +429,47 @@ public final class Snapshot implements Tables {
     Span span = span(reference);
     requireSameTable(reference, span);
     require(reference, Securable.table(span.table.id()));
-    return new Stored(span.table.id(), name, span.table.schemaAt(span.last));
+    boolean isGuess = parameters == null && reference.hasParameter();
+    return new Stored(
+        span.table.id(),
+        name,
+        span.table.schemaAt(span.last),
+        isGuess ? List.of() : generations(reference.period(), span));
+  }
+
+  private List<Generation> generations(TableRef.Period period, Span span) {
+    return switch (period) {
+      case HISTORY -> new Generations(state(), span).ofHistory();
+      case CHANGES -> new Generations(state(), span).ofChanges();
+      case CURRENT, AS_OF_DELTA, AS_OF_TIME, EACH_CHANGE -> List.of();
+    };
+  }
+
+  /** What a scan in a plan reads. Refuses one that lacks generations which its read now needs. */
+  Span span(TableRef scan, long[] arguments) {
+    if (scan.period() == TableRef.Period.HISTORY && arguments.length > 0) {
+      return spanOfGeneration(scan.name(), scan.id(), arguments[0], arguments[1]);
+    }
+    Span span = span(scan.name(), scan.period(), arguments);
+    if (!generations(scan.period(), span).isEmpty()) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "\"%s\" was rebuilt by delta %d, which this statement was not planned for; run it again"
+              .formatted(scan.name(), span.table.createdAt()));
+    }
+    return span;
+  }
+
+  private Span spanOfGeneration(String name, int id, long first, long last) {
+    if (last == Generation.STATEMENTS) {
+      return span(name, TableRef.Period.HISTORY);
+    }
+    Table table = truncated(requireNonNull(catalog().committed().tables().get(id)));
+    long from =
+        first == Generation.OLDEST
+            ? risenFloors.getOrDefault(id, ReadRules.oldestDelta(table))
+            : Math.max(first, table.createdAt());
+    table.requireEveryDeltaFrom(Math.min(from, last));
+    return new Span(table, from, last);
   }
 
   /** In a view, a name stays in the schema in which its writer found it. */
@@ -831,25 +872,21 @@ public final class Snapshot implements Tables {
       requireCommitted(first);
     }
     table.requireRetained(first);
-    if (first < table.createdAt() && needsEarlierGeneration(table, period, first)) {
+    if (first >= table.createdAt()) {
+      return new Span(table, first, last);
+    }
+    LogicalTable whole = LogicalTable.of(state(), table);
+    if (period == TableRef.Period.EACH_CHANGE && whole.createdAt() < table.createdAt()) {
       throw SqlState.UNDEFINED_TABLE.error(
-          "\"%s\" was rebuilt by delta %d, so its changes since delta %d cannot be listed; read both deltas whole"
+          "\"%s\" was rebuilt by delta %d, so each change since delta %d cannot be listed; use changes() or FOR SYSTEM_TIME ALL"
               .formatted(name, table.createdAt(), first));
     }
-    if (first < table.createdAt() && state().table(name, first).isPresent()) {
+    if (whole.at(first).isEmpty() && state().table(name, first).isPresent()) {
       throw SqlState.UNDEFINED_TABLE.error(
           "\"%s\" was another table at delta %d; the present one begins at delta %d"
               .formatted(name, first, table.createdAt()));
     }
     return new Span(table, first, last);
-  }
-
-  /** Net changes since before the table was made are just its rows, however they were stored. */
-  private boolean needsEarlierGeneration(Table table, TableRef.Period period, long first) {
-    LogicalTable whole = LogicalTable.of(state(), table);
-    return period == TableRef.Period.EACH_CHANGE
-        ? whole.createdAt() < table.createdAt()
-        : whole.at(first).isPresent();
   }
 
   /**
@@ -860,11 +897,17 @@ public final class Snapshot implements Tables {
     CatalogState now = session.cancellation().await(session.cluster().fresh(settings));
     boolean hasRisen = false;
     for (Reference reference : ofHistory) {
-      Span span = span(reference);
-      long floor = now.tables().getOrDefault(span.table.id(), span.table).floor();
-      if (span.first < floor && floor <= span.last) {
-        risenFloors.put(span.table.id(), floor);
-        hasRisen = true;
+      Span whole = span(reference);
+      List<Span> spans = new ArrayList<>(List.of(whole));
+      for (Generation it : generations(TableRef.Period.HISTORY, whole)) {
+        spans.add(spanOfGeneration(storedName(reference), it.id(), it.first(), it.last()));
+      }
+      for (Span span : spans) {
+        long floor = now.tables().getOrDefault(span.table.id(), span.table).floor();
+        if (span.first < floor && floor <= span.last) {
+          risenFloors.put(span.table.id(), floor);
+          hasRisen = true;
+        }
       }
     }
     return hasRisen;

@@ -68,7 +68,7 @@ public final class ViewContents {
             session,
             state,
             (_, relation) ->
-                relation instanceof Tables.Stored(int id, String name, Schema schema)
+                relation instanceof Tables.Stored(int id, String name, Schema schema, _)
                         && tables.contains(id)
                         && !schema.hasHiddenKey()
                     ? new Tables.Stored(

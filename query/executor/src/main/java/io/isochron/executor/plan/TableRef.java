@@ -42,7 +42,10 @@ public record TableRef(
     AS_OF_DELTA,
     /** Those valid at an instant. One TIMESTAMPTZ argument. */
     AS_OF_TIME,
-    /** Every retained version up to the statement's delta. No arguments. */
+    /**
+     * Every retained version up to the statement's delta. No arguments, or for one generation of
+     * several, the first and last delta that it is read at.
+     */
     HISTORY,
     /** The net change of each key after one delta and up to another. Two BIGINT arguments. */
     CHANGES,

@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -235,6 +236,15 @@ final class TableBinder {
     Tables.Relation relation = queries.binding.resolve(reference);
     From from =
         switch (relation) {
+          case Tables.Stored table when !table.generations().isEmpty() -> {
+            RebuiltHistory history = new RebuiltHistory(queries.workspace, table);
+            Function<List<ScanColumn>, Relation> rows =
+                period == Period.HISTORY ? history::versions : history::changes;
+            yield stored(
+                name.name(),
+                new TableRef(table.id(), table.name(), table.schema(), period, when.values),
+                rows.andThen(queries.workspace::materialize));
+          }
           case Tables.Stored table ->
               stored(
                   name.name(),
@@ -330,6 +340,18 @@ final class TableBinder {
 
   /** A scan of the table's columns, in their order, and then of the hidden ones. */
   From stored(String alias, TableRef table) {
+    return stored(
+        alias,
+        table,
+        scanned -> {
+          Plan scan = new Plan.TableScan(table, scanned);
+          List<Expr.Input> columns = queries.newColumns(scan.types());
+          return new Relation(new Node.Leaf(scan, columns), List.of(), List.copyOf(columns));
+        });
+  }
+
+  /** The same from a source that gives a column of its own for each that a scan would have. */
+  private From stored(String alias, TableRef table, Function<List<ScanColumn>, Relation> source) {
     List<ScanColumn> scanned = new ArrayList<>();
     List<String> names = new ArrayList<>();
     for (Column column : table.schema().visibleColumns()) {
@@ -359,8 +381,8 @@ final class TableBinder {
       scanned.add(ScanColumn.of(table.schema().columns().getLast()));
       names.add(Schema.HIDDEN_KEY);
     }
-    Plan scan = new Plan.TableScan(table, scanned);
-    List<Expr.Input> columns = queries.newColumns(scan.types());
+    Relation rows = source.apply(scanned);
+    List<Expr.Input> columns = rows.values().stream().map(Expr.Input.class::cast).toList();
     if (table.period() == Period.CURRENT) {
       queries
           .binding
@@ -375,7 +397,7 @@ final class TableBinder {
                 .map(it -> columns.get(names.indexOf(it.name())))
                 .toList();
     return From.of(
-        new Node.Leaf(scan, columns),
+        rows.node(),
         new Scope.Range(
             alias, fields.subList(0, visible), fields.subList(visible, fields.size()), key));
   }

@@ -50,6 +50,16 @@ final class Pushdown {
             .forEach(it -> barred.set(it.index()));
         yield through(node, conditions, barred);
       }
+      case Node.Window window -> {
+        // A condition on what divides the partitions keeps or drops each of them whole.
+        BitSet barred = Nodes.columns(node);
+        for (Expr part : window.partition()) {
+          if (part instanceof Expr.Input column && !ValueOrder.isLoose(column.type())) {
+            barred.clear(column.index());
+          }
+        }
+        yield through(node, conditions, barred);
+      }
       case Node.Combine union when union.all() && union.operator() == Plan.SetOperator.UNION ->
           unionAll(union, conditions);
       default -> Node.filter(Nodes.mapInputs(node, Pushdown::rewrite), conditions);

@@ -3,10 +3,12 @@ package io.isochron.testkit.reshaping;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The model of one table, whatever it is called and however often it is rebuilt. */
 final class Life {
@@ -20,6 +22,9 @@ final class Life {
 
   /** The highest delta before which its history has been truncated. */
   long floor;
+
+  /** The deltas that changed a type by more than a cast. */
+  final NavigableSet<Long> conversions = new TreeSet<>();
 
   boolean hasRetention;
   boolean isPurged;
@@ -39,6 +44,11 @@ final class Life {
   Map<Integer, Long> changedBy(long delta) {
     rows.putIfAbsent(delta, new TreeMap<>(rowsAt(delta)));
     return rowsAt(delta);
+  }
+
+  /** Whether a delta's statements may have written a row, if only with the value that it had. */
+  boolean isWrittenBy(long delta) {
+    return rows.containsKey(delta);
   }
 
   boolean hasChangedAfter(long delta, int key) {

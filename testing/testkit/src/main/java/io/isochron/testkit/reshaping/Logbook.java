@@ -27,6 +27,7 @@ public final class Logbook {
 
   final List<String> acknowledged = new CopyOnWriteArrayList<>();
   final List<Reading> readings = new CopyOnWriteArrayList<>();
+  final List<PastReading> pastReadings = new CopyOnWriteArrayList<>();
 
   /** Some of the transactions' deltas, roughly in order. */
   final List<Long> deltas = new CopyOnWriteArrayList<>();
@@ -93,6 +94,14 @@ public final class Logbook {
       lives.now = Long.parseLong(link.run("SELECT read_delta()").getFirst());
       last.forEach(it -> it.check(lives, true));
       readings.forEach(it -> it.check(lives, false));
+      pastReadings.forEach(it -> it.check(lives, labels.keySet()));
+      List<Long> all = List.copyOf(labels.keySet());
+      for (int nth = all.size() - 1; nth > 0; nth -= 1 + all.size() / 8) {
+        for (String name : Steps.NAMES) {
+          PastReading.of(link, name, all.get(Math.max(0, nth - 8)), all.get(nth))
+              .check(lives, labels.keySet());
+        }
+      }
       lives.views.forEach((view, table) -> requireKeys(link, view, table.rowsAt(lives.now)));
       for (String listing :
           List.of("sys.tables", "sys.tags", "sys.grants", "pg_views", "pg_constraint")) {

@@ -49,6 +49,12 @@ public final class Reshaper {
       switch (random.nextInt(16)) {
         case 0 -> useTemporaryTable();
         case 1, 2 -> book.readings.add(Reading.of(link, anyName(), book.anyDelta(random)));
+        case 3 -> {
+          long one = book.anyDelta(random);
+          long other = book.anyDelta(random);
+          book.pastReadings.add(
+              PastReading.of(link, anyName(), Math.min(one, other), Math.max(one, other)));
+        }
         default -> write();
       }
     } catch (Link.Refused e) {

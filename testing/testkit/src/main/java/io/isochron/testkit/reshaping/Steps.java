@@ -97,20 +97,33 @@ final class Steps {
   }
 
   Step rebuild(String name) {
-    return random.nextInt(4) == 0
-        ? increase("ALTER TABLE %s ALTER n TYPE BIGINT USING n + %d", name)
-        : Step.ofDelta(
-            "ALTER TABLE %s ALTER %s"
-                .formatted(
-                    name,
-                    any(
-                        List.of(
-                            "n TYPE NUMERIC(30,1)",
-                            "n TYPE NUMERIC(30,2)",
-                            "n TYPE BIGINT",
-                            "k TYPE BIGINT",
-                            "k TYPE SMALLINT"))),
-            it -> it.named(name));
+    if (random.nextInt(4) == 0) {
+      Step step = increase("ALTER TABLE %s ALTER n TYPE BIGINT USING n + %d", name);
+      return Step.ofDelta(
+          step.sql(),
+          it -> {
+            step.effect().accept(it, List.of());
+            it.named(name).conversions.add(it.now);
+          });
+    } else if (random.nextInt(4) == 0) {
+      // The change of type makes it a delta even if the table has that many shards.
+      return Step.ofDelta(
+          "ALTER TABLE %s SET (shards = %d), ALTER n TYPE BIGINT"
+              .formatted(name, 1 << random.nextInt(3)),
+          it -> it.named(name));
+    }
+    return Step.ofDelta(
+        "ALTER TABLE %s ALTER %s"
+            .formatted(
+                name,
+                any(
+                    List.of(
+                        "n TYPE NUMERIC(30,1)",
+                        "n TYPE NUMERIC(30,2)",
+                        "n TYPE BIGINT",
+                        "k TYPE BIGINT",
+                        "k TYPE SMALLINT"))),
+        it -> it.named(name));
   }
 
   private Step increase(String statement, String name) {
