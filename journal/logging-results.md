@@ -112,4 +112,5 @@ The leader sent 2,260 bytes for each commit before, and 2,760 now.
 ## What failed
 
 - A member that has only applied results can hold a plain empty map, which the rules copy into a tree. So a new leader's first entry looked like a change of every read. The simulation found it.
+- The last part of a move to the cold store turns all its parts into a range, so its result held them all again and could be too large for good. `HistoryDiffer` names them instead.
 - A definition is in its result twice, for the state and for the history. So results may take 7 MiB, where requests take 3.

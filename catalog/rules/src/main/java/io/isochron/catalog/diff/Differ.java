@@ -1,6 +1,7 @@
 package io.isochron.catalog.diff;
 
 import io.isochron.catalog.state.Change;
+import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Codec;
@@ -41,6 +42,9 @@ interface Differ {
       } else if (generic.getRawType() == Map.class) {
         return new MapDiffer(generic);
       }
+    }
+    if (type == TableHistory.class) {
+      return new HistoryDiffer();
     }
     return type instanceof Class<?> plain && plain.isRecord()
         ? RecordDiffer.of(plain)

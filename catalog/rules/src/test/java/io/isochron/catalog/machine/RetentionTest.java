@@ -12,10 +12,14 @@ import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RetentionTest {
   private final Script script = new Script();
@@ -126,6 +130,34 @@ class RetentionTest {
     assertThat(files()).containsExactly("0-4", "0-4", "0-4");
     assertThat(script.refusal(loser).state()).isEqualTo(SqlState.ROLLED_BACK);
     assertThat(history().arriving()).isEmpty();
+  }
+
+  /** A new range, a rewritten one and a snapshot, each of more than any one entry can hold. */
+  @ParameterizedTest
+  @CsvSource({"4, 6", "0, 4", "4, 4"})
+  void theLastPartOfAMoveDoesNotLogTheOthersAgain(long after, long through) {
+    List.copyOf(script.state().nodes().keySet()).forEach(node -> script.start(node, 1L << 30));
+    script.submit(move(0, 4));
+    long epoch = through > 4 ? history().epoch() : history().compactionEpoch();
+    Random random = new Random(1);
+    List<ColdFile> all = new ArrayList<>();
+
+    for (int part = 1; part <= 12; part++) {
+      int before = all.size();
+      for (int left = 400; left > 0; left--) {
+        byte[][] keys = new byte[2][1000];
+        random.nextBytes(keys[0]);
+        random.nextBytes(keys[1]);
+        var index = new ColdFile.Extent(0, 1, 0);
+        all.add(new ColdFile("f" + all.size(), 0, 1, 1, 0, index, keys[0], keys[1], 1, false));
+      }
+      var some = new ColdRange(after, through, List.copyOf(all.subList(before, all.size())));
+      var archive = new Command.Archive(table, epoch, some);
+      script.submit(new Command.ArchivePart(archive, -7, before, part == 12));
+    }
+
+    assertThat(history().files().map(ColdFile::name).filter(name -> name.startsWith("f")))
+        .containsExactlyElementsOf(all.stream().map(ColdFile::name).toList());
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.feed.StateDigest;
+import io.isochron.catalog.member.Decider;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
@@ -112,7 +113,7 @@ final class Script {
   private Step decide(Entry entry) {
     Decision decision = Decision.of(machine.image(), labels, 0, index, index, entry);
     machine = new Machine(decision.after(), labels);
-    Result logged = (Result) Entry.decode(decision.entry().encode()).request();
+    Result logged = (Result) Entry.decode(Decider.encoded(decision.entry())).request();
     follower.accept(logged, logged.effectOn(follower.image().state()).step());
     assertThat(follower.image().runs().equals(machine.image().runs())).isTrue();
     return decision.effect().step();
