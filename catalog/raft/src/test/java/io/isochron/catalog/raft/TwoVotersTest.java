@@ -101,6 +101,22 @@ class TwoVotersTest {
     members.assertHolds(gateway, deltas);
   }
 
+  /** The leader answers its candidacy by dismissing it, and is then not there to say why. */
+  @Test
+  void oneThatIsDismissedAndCannotAskWhyVotesAgain() {
+    members.cut(absent, THREE);
+    awaitVoters(two);
+    long deltas = members.commit(gateway, 3);
+    RatisLog dismissed = members.member(absent).running();
+    members.spare((method, _) -> method.name().equals("raft.vote"));
+    members.await(absent + " is dismissed", dismissed::isStopped);
+    members.rest(Peers.QUESTION.multipliedBy(2));
+    members.heal();
+
+    awaitVoters(THREE);
+    members.assertHolds(gateway, deltas);
+  }
+
   @Test
   void twoOldDisksDoNotHideThatTheThirdHasVotedSince() throws IOException {
     members.stop(absent);
