@@ -78,7 +78,9 @@ We suspect the rehearsal for the one, and for the other that scans no longer ran
 
 The fault test's clients and checker ran for 75 s on three such machines, beside four kills, a pause and eight busy programs on one machine's cores, and passed. Its own clusters are local, and do not use the idle class.
 
-## What is left
+## What was left
+
+[The next table](where-the-time-goes.md) takes up the first two points.
 
 - **The reads take a quarter of the cores,** and bulk work now has only the rest. Fewer wake-ups are the way to both goals: loops that are added only under load, the proof travelling with the lookup, and a cache that outlives a large write.
 - **Compilers take 11 to 13 CPU-seconds of each delta.** One process for a machine's row, column and analytic engines should save half.
