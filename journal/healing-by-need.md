@@ -56,6 +56,7 @@ The host's 24 cores had a load of 100 to 240 throughout, and each figure is one 
 | Shards have left a machine that flaps; runs a tenth of the time; loses half its packets | Never; never; not tried | 31 s; 36 s; 41 s |
 | 400 tables, 34,000 copies lost | 47% placed after 79 s, and reads stalled for 3.4 s | All struck off within 30 s, and the reads' p99.9 was 0.15 s |
 | The idle leader with 400 tables | 0.86 of a core | 0.11 |
+| With 1,000, over 65 s soon after they were made | | 0.15, where the goal is 0.1. It was not profiled |
 
 All "before" figures but the first are from the earlier trials, on four machines and eight cores. The goal of 10 s has not been shown, and nothing was timed at full size.
 
