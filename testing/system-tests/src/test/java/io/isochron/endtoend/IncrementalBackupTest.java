@@ -200,6 +200,7 @@ class IncrementalBackupTest extends OnCluster {
         "GRANT SELECT ON t TO clerk",
         "CREATE TAG early FOR TABLE t");
     backUp(place);
+    first.run("ALTER TABLE t SET (shards = 4)");
     first.run(
         "BEGIN",
         "SET LOCAL label = 'once'",
