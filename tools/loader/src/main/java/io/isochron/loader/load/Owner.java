@@ -8,6 +8,7 @@ import io.isochron.client.wire.WireConnection;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Owner {
   private static final Duration LOOK = Duration.ofMillis(25);
+  private static final Duration AFTER_VAIN_MOVE = Duration.ofMillis(250);
 
   /** What is done on the connection. It may be done again on the next. */
   interface Work<T> {
@@ -34,7 +36,13 @@ public final class Owner {
   /** Why the write could not be resumed. */
   private @Nullable SQLException loss;
 
+  /** Whether another gateway has been asked to take the write, and so may yet act on it. */
+  private boolean hasRivals;
+
   private volatile WireConnection connection;
+
+  /** How often the present work has started again. */
+  private volatile int restarts;
 
   /** A connection whose gateway has been too slow with a part. */
   private volatile @Nullable WireConnection late;
@@ -80,9 +88,13 @@ public final class Owner {
     while (!connections.isClosed()) {
       LockSupport.parkNanos(LOOK.toNanos());
       WireConnection now = connection;
+      // Work that has slowed every gateway in turn is itself the cause, and is left to finish.
+      boolean isSlow =
+          restarts < connections.gatewayCount() && (now.equals(late) || connections.lags(now));
       try {
-        if (now.equals(late) || connections.lags(now) || connections.isRefusing(now)) {
+        if (isSlow || connections.isRefusing(now)) {
           move(now, false);
+          LockSupport.parkNanos(now.equals(connection) ? AFTER_VAIN_MOVE.toNanos() : 0);
         }
       } catch (SQLException kept) {
         return; // If the write is lost, whoever uses the connection next hears of it.
@@ -99,36 +111,50 @@ public final class Owner {
     if (loss != null) {
       throw loss;
     }
-    WireConnection former = connection;
-    if (!former.sharesGatewayWith(failed)) {
-      return;
+    List<WireConnection> tried = new ArrayList<>(List.of(failed));
+    while (connection.sharesGatewayWith(failed)) {
+      WireConnection next;
+      try {
+        next = connections.openAvoiding(tried, turn, Attempt.PATIENCE);
+      } catch (SQLException nowhereToGo) {
+        return; // Its own gateway may yet answer.
+      }
+      tried.add(next);
+      resumeOn(next, hasFailed);
     }
-    WireConnection next;
-    try {
-      next = connections.openAvoiding(List.of(failed), turn, Attempt.PATIENCE);
-    } catch (SQLException nowhereToGo) {
-      return; // Its own gateway may yet answer.
-    }
+  }
+
+  /** Leaves the write where it is if that gateway is in trouble too. */
+  private void resumeOn(WireConnection next, boolean hasFailed) throws SQLException {
+    hasRivals = true;
     try {
       next.run(setUp + "BEGIN; SELECT resume_write(" + Sql.literal(write) + ")");
     } catch (SQLException e) {
       next.close();
-      // A cluster below version 4 resumes nothing, and a gateway that is only slow will still do.
-      if (!hasFailed && ServerError.is(e, SqlState.NOT_SUPPORTED)) {
-        throw e;
+      // A gateway that the write has left is busy with it until its COMMIT there has failed.
+      if (ServerError.is(e, SqlState.TABLE_BUSY) || Gateways.isGatewayTrouble(e)) {
+        return;
       }
-      // It may have committed, so this must not say that it was rolled back.
-      loss =
-          new SQLException(
-              "the write could not leave its gateway: " + Sql.message(e),
-              SqlState.NODE_UNREACHABLE.code(),
-              e);
-      former.close();
-      throw loss;
+      // A cluster below version 4 resumes nothing, and a gateway that is only slow will still do.
+      throw !hasFailed && ServerError.is(e, SqlState.NOT_SUPPORTED) ? e : lose(e);
     }
     next.spare();
+    WireConnection former = connection;
     connection = next;
     former.close();
+  }
+
+  /** It may have committed, so the error must not say that it was rolled back. */
+  private SQLException lose(SQLException cause) {
+    if (loss == null) {
+      loss =
+          new SQLException(
+              "the write could not leave its gateway: " + Sql.message(cause),
+              SqlState.NODE_UNREACHABLE.code(),
+              cause);
+    }
+    connection.close();
+    return loss;
   }
 
   List<String> run(String sql) throws SQLException {
@@ -137,15 +163,20 @@ public final class Owner {
 
   /** Starts the work again whenever the write moves meanwhile. */
   <T> T run(Work<T> work) throws SQLException {
-    while (true) {
-      WireConnection used = connection();
-      try {
-        return work.on(used);
-      } catch (SQLException e) {
-        if (!hasMovedFrom(used, e)) {
-          throw e;
+    try {
+      for (int tries = 0; ; tries++) {
+        restarts = tries;
+        WireConnection used = connection();
+        try {
+          return work.on(used);
+        } catch (SQLException e) {
+          if (!hasMovedFrom(used, e)) {
+            throw e;
+          }
         }
       }
+    } finally {
+      restarts = 0;
     }
   }
 
@@ -155,8 +186,9 @@ public final class Owner {
     if (used.equals(connection) && isLost && !connections.isClosed()) {
       connections.blame(used);
       leave(used);
-    } else if (loss != null && ServerError.is(failure, SqlState.NOT_PERMITTED)) {
-      throw loss;
+    } else if (ServerError.is(failure, SqlState.NOT_PERMITTED)
+        && (loss != null || (hasRivals && used.equals(connection)))) {
+      throw lose(failure);
     }
     return !used.equals(connection);
   }
