@@ -15,6 +15,7 @@
 
   <properties>
     <forkCount>${fault-tests.jvms}</forkCount>
+    <env.ISOCHRON_JAVA_OPTS/>
   </properties>
 
   <dependencies>
@@ -39,4 +40,17 @@
       </exclusions>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <environmentVariables>
+            <ISOCHRON_JAVA_OPTS>-Disochron.restlessLoops=true ${env.ISOCHRON_JAVA_OPTS}</ISOCHRON_JAVA_OPTS>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

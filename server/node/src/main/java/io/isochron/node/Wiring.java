@@ -65,6 +65,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,13 @@ import org.slf4j.LoggerFactory;
 /** Puts one node together, by hand. Only a gateway has an orderly stop, for its clients' sake. */
 public final class Wiring {
   private static final Logger LOG = LoggerFactory.getLogger(Wiring.class);
+
+  /**
+   * Has a gateway add and give up loops at random, which it otherwise does only on a machine of its
+   * own and under load. That is only slower. The fault test sets it; see
+   * journal/votes-with-lookups.md.
+   */
+  private static final boolean RESTLESS_LOOPS = Boolean.getBoolean("isochron.restlessLoops");
 
   /** An earlier run that was just killed may still be giving back its memory. */
   private static final Duration LOCK_PATIENCE = Duration.ofSeconds(5);
@@ -116,7 +124,10 @@ public final class Wiring {
             size.bulkThreads(node.role()),
             cores,
             Wiring::halt);
-    if (size.idlesBulkWork() && node.role().equals(Node.GATEWAY)) {
+    if (RESTLESS_LOOPS && node.role().equals(Node.GATEWAY)) {
+      int loops = size.lookupThreads(node.role());
+      network.lookupLoops().follow(_ -> 1 + ThreadLocalRandom.current().nextInt(loops));
+    } else if (size.idlesBulkWork() && node.role().equals(Node.GATEWAY)) {
       network.lookupLoops().followLoad();
     }
   }
