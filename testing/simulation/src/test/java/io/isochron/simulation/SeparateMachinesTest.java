@@ -22,7 +22,10 @@ class SeparateMachinesTest {
 
   @Test
   void theyHoldThroughRecoveriesOfTheCatalog() {
-    assertThat(LongStream.range(FIRST, FIRST + SEEDS / 4).map(Simulation::recoverOnMachines).sum())
+    assertThat(
+            LongStream.range(FIRST, FIRST + Math.ceilDiv(SEEDS, 4))
+                .map(Simulation::recoverOnMachines)
+                .sum())
         .isGreaterThan(5 * SEEDS);
   }
 
