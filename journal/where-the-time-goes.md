@@ -87,6 +87,11 @@ One run each unless it says otherwise, with tables of 20 to 50 million rows. Equ
 We first guessed that the pacer held the rows back. It was the gateway's one bulk loop: it ran for 0.85 s of a delta, and waited for a core for the rest, though a fifth of the cores' time went unused.
 Our reading is that Linux does not move an idle-class thread off a core that a read loop keeps busy.
 
+## In alternating pairs
+
+At 958401c5 the worst deltas took 4.5, 3.1 and 3.4 s, against 7.1, 7.1 and 6.0 at 878c1505. **The reads paid for some of it.** Their p99 in the median delta was 4.3 to 4.8 ms and in the worst 6.0 to 10.7, where f3137fde had about 3 and 4.6 to 6.6 on another host.
+The two were not paired. Two of the three runs also were not quiet 15 s after the last delta, where 878c1505 was after 9 to 13 s: quicker deltas leave more upkeep behind.
+
 ## What stands in the way
 
 - **The reads take 6.7 of the 24 cores.** A read is four packets, and a loop that is woken costs about 60 µs. Only fewer packets would change that: leases, or holding reads back to share one.
