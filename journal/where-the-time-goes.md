@@ -92,6 +92,9 @@ Our reading is that Linux does not move an idle-class thread off a core that a r
 At 958401c5 the worst deltas took 4.5, 3.1 and 3.4 s, against 7.1, 7.1 and 6.0 at 878c1505. **The reads paid for some of it.** Their p99 in the median delta was 4.3 to 4.8 ms and in the worst 6.0 to 10.7, where f3137fde had about 3 and 4.6 to 6.6 on another host.
 The two were not paired. Two of the three runs also were not quiet 15 s after the last delta, where 878c1505 was after 9 to 13 s: quicker deltas leave more upkeep behind.
 
+On one host, in three more pairs, the median delta took 1.55, 1.56 and 1.53 s against 2.29, 1.70 and 1.60, and the worst 1.9, 2.7 and 1.9 against 2.7, 2.0 and 2.0. The worst p99 was 3.4, 1.7 and 1.9 ms against 5.1, 2.0 and 1.6.
+Flat out, reads were 7 and 9% slower in the two calm pairs, and one run took 43 s to become quiet in place of about 22. The first run of 878c1505 lost 1% of its time to the host.
+
 ## What stands in the way
 
 - **The reads take 6.7 of the 24 cores.** A read is four packets, and a loop that is woken costs about 60 µs. Only fewer packets would change that: leases, or holding reads back to share one.
