@@ -10,7 +10,7 @@
 | The logins that an open write already has | Those exist only under a role, to end the write when the role is lost, and have no address |
 | **Sent with each open, join and takeover, and kept in the open write** | Chosen. The commit copies the list to the delta and its events, so a standby and a backup get it with the records that they already carry |
 
-A write that began before version 5 names nobody, even if it is joined later: the helper would pass for its only author.
+A write that began before version 5 names nobody, even if it is joined later: whoever joined would pass for its only author.
 
 ## Which events an auditor sees
 
