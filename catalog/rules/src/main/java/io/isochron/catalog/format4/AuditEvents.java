@@ -201,6 +201,7 @@ final class AuditEvents {
           "alter column " + it.name() + " to " + it.type() + (it.notNull() ? " not null" : "");
       case ColumnChange.Drop drop -> "drop column " + drop.name();
       case ColumnChange.Rename rename -> "rename column " + rename.from() + " to " + rename.to();
+      default -> throw Rules.later(change);
     };
   }
 

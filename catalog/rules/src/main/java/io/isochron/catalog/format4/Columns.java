@@ -80,6 +80,7 @@ final class Columns {
             columns.indexOf(old),
             new Column(old.id(), to, old.type(), old.notNull(), old.defaultValue()));
       }
+      default -> throw Rules.later(command.change());
     }
     Schema schema = table.schema().withColumns(List.copyOf(columns));
     if (command.change() instanceof ColumnChange.Add add && add.filling() != null) {

@@ -54,6 +54,7 @@ final class Constraints {
       }
       case ConstraintChange.SetDefault set ->
           schema = schema.withDefault(table.column(set.column()), set.constant(), set.computed());
+      default -> throw Rules.later(command.change());
     }
     reshape(draft, table.id(), schema.withConstraints(List.copyOf(all)));
   }
@@ -141,6 +142,7 @@ final class Constraints {
           (it.constant() == null && it.computed() == null ? "drop" : "set")
               + " the default of "
               + it.column();
+      default -> throw Rules.later(change);
     };
   }
 }

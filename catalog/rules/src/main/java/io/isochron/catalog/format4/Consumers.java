@@ -53,6 +53,7 @@ final class Consumers {
         draft.consumers = draft.consumers.minus(name);
         record(draft, rights, "drop_consumer", consumer);
       }
+      default -> throw Rules.later(command.change());
     }
   }
 

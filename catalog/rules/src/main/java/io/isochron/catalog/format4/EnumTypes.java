@@ -94,6 +94,7 @@ final class EnumTypes {
         }
         draft.types = draft.types.minus(name);
       }
+      default -> throw Rules.later(command.change());
     }
   }
 
@@ -274,6 +275,7 @@ final class EnumTypes {
       case TypeChange.SetOwner it -> AuditEvent.of("alter_type", name, "give to " + it.user());
       case TypeChange.Renumber _ -> AuditEvent.of("alter_type", name, "give an id of its own");
       case TypeChange.Drop _ -> AuditEvent.of("drop_type", name, "");
+      default -> throw Rules.later(command.change());
     };
   }
 }

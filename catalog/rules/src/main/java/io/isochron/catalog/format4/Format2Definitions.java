@@ -363,6 +363,7 @@ final class Format2Definitions {
       case Command.DropUsers it -> it.names().stream().map(USER::of);
       case Command.Grant it -> it.things().stream().flatMap(thing -> relation(state, thing));
       case Command.SetOwner it -> relation(state, it.thing());
+      default -> throw Rules.later(command);
     };
   }
 

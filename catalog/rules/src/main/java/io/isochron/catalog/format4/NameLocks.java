@@ -111,6 +111,7 @@ public final class NameLocks {
           Command.RaiseFloor _,
           Command.RebuildTable _,
           Command.RenameTable _ -> {}
+      default -> throw Rules.later(command);
     }
     return needed.locks;
   }

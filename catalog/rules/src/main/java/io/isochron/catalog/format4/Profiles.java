@@ -48,6 +48,7 @@ final class Profiles {
           rights.requireSuperuser("change the default privileges of a role that they are not in");
         }
       }
+      default -> throw Rules.later(command.change());
     }
   }
 
@@ -62,6 +63,7 @@ final class Profiles {
           case ProfileChange.SetDefaultSetting it -> old.withSettings(settings(old, it));
           case ProfileChange.GrantByDefault it ->
               old.withDefaultGrants(grants(draft.access, old, it));
+          default -> throw Rules.later(command.change());
         };
     if (size(now) > size(old)
         && draft.access.users().values().stream().mapToLong(it -> size(it.profile())).sum()
@@ -167,6 +169,7 @@ final class Profiles {
       case ProfileChange.SetMembership it -> Optional.of(it.group());
       case ProfileChange.GrantByDefault it -> Optional.of(it.grant().grantee());
       case ProfileChange.SetLogin _, ProfileChange.SetDefaultSetting _ -> Optional.empty();
+      default -> throw Rules.later(change);
     };
   }
 
@@ -188,6 +191,7 @@ final class Profiles {
                   requireNonNullElse(it.schema(), "any schema"),
                   revoke ? "from" : "to",
                   it.grantee());
+      default -> throw Rules.later(change);
     };
   }
 }

@@ -144,6 +144,7 @@ public final class Sites {
           Command.Upgrade _,
           Command.RemoveNode _ ->
           false;
+      default -> false;
     };
   }
 
@@ -176,6 +177,7 @@ public final class Sites {
       case SiteCommand.Unfence _ -> unfence(draft);
       case SiteCommand.Demote demote -> demote(draft, demote);
       case SiteCommand.Promote promote -> promote(draft, promote);
+      default -> throw Rules.later(command);
     }
     return draft.finish();
   }
