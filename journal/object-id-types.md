@@ -14,3 +14,10 @@ and every call passes `Functions`. A statement's result becomes names at its ver
 An `oid` is a BIGINT here, so a choice that begins with a real `bigint` and goes on with a `regclass` is a number, as it is in PostgreSQL after an `oid`.
 
 `ObjectIdAgreementTest` compares about 200 statements with PostgreSQL.
+
+## Arrays and functions
+
+A cast to `regclass[]` was a syntax error, and `1299::regproc` gave `1299` where PostgreSQL gives `now`. Arrays now convert an element at a time, through the same `ObjectIdCasts.to`.
+A stored definition refuses the cast, since renames rewrite whole strings and not elements.
+
+Giving functions PostgreSQL's oids would need its table of 3,000, with overloads that Isochron resolves otherwise. So whatever needs one gets 0A000. That is raised for a row and not at binding, since tools cast the columns of the empty `pg_proc`.

@@ -1,11 +1,16 @@
 package io.isochron.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.isochron.testkit.postgres.PostgresServer;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@code regclass} or its like is a name or a number just where it is in a real PostgreSQL. */
 class ObjectIdAgreementTest extends GatewayTest {
@@ -33,6 +38,7 @@ class ObjectIdAgreementTest extends GatewayTest {
       SELECT array_remove(ARRAY[@, NULL], NULL), array_position(ARRAY[@], @), ARRAY[@] @> ARRAY[@], cardinality(ARRAY[@]), concat(ARRAY[@]), ARRAY[@]::text[]
       SELECT unnest(ARRAY[@, @]), @ = ANY (ARRAY[@]), (@)::oid = ANY (ARRAY[@])
       SELECT * FROM unnest(ARRAY[@])
+      SELECT ARRAY[@]::oid[]::regclass[]::oid[] = ARRAY[(@)::oid]
       SELECT to_json(@), to_jsonb(ARRAY[@]), json_build_object('a', @, @, 1), jsonb_build_array(@)
       SELECT json_agg(@), jsonb_agg(DISTINCT @), json_object_agg(@, @) FROM ~
       SELECT lag(@) OVER w, lead(@, 1, 0) OVER w, first_value(@) OVER w, array_agg(@) OVER w FROM ~ WINDOW w AS (ORDER BY n) ORDER BY n
@@ -69,6 +75,24 @@ class ObjectIdAgreementTest extends GatewayTest {
       SELECT typinput::regproc, typsend::regproc FROM pg_type WHERE typname IN ('int4', 'uuid', '_text') ORDER BY typname
       SELECT count(typinput::regproc::text || typsend::regproc::text) = count(*) FROM (SELECT typinput::text, typsend::text FROM pg_type WHERE typname IN ('name', 'numeric', 'jsonb')) t
       SELECT 'nosuch'::regnamespace
+      SELECT 0::regprocedure, '-'::regprocedure, '-'::regproc::oid, 0::regprocedure::int, NULL::regproc::oid
+      SELECT oid::regprocedure, oid::regproc, proargtypes::regtype[] FROM pg_proc WHERE proname = 'nosuch'
+      SELECT to_regnamespace('PUBLIC'), to_regnamespace('nosuch'), to_regnamespace('a.b'), to_regrole('nosuch'), to_regrole(current_user) = current_user::regrole
+      SELECT 'a.b'::regnamespace
+      SELECT 'a b'::regrole
+      SELECT 'nosuch'::regrole
+      SELECT '{#t,pg_class,NULL,1259,-,"\\"#A b\\""}'::regclass[], '{}'::regclass[], NULL::regclass[]
+      SELECT ARRAY['#t', 'pg_class']::regclass[], ARRAY[1259, 0]::regclass[], ARRAY[]::regclass[], CAST('{#t}' AS pg_catalog.regclass ARRAY)
+      SELECT '{int4,"character varying",text[]}'::regtype[], '{int4,text}'::regtype[]::oid[], '{23,25}'::oid[]::regtype[3], '{public}'::regnamespace[], '{0}'::regrole[]
+      SELECT a::regclass[], a::text[]::regclass[], (a::regclass[])[2] FROM (VALUES ('{pg_type,#t}'), (NULL), ('{}')) v (a)
+      SELECT relname FROM pg_class WHERE oid = ANY ('{#t,pg_type}'::regclass[]) ORDER BY oid
+      SELECT relname FROM pg_class WHERE oid::regclass = ANY ('{#t,pg_type}') ORDER BY oid
+      SELECT * FROM unnest('{#t,pg_type}'::regclass[])
+      SELECT ARRAY['#t'::regclass] || '{pg_type}', ARRAY['#t'::regclass] = '{#t}', '{pg_type}'::regclass[] @> ARRAY['#t'::regclass]
+      SELECT '{#t,nosuch}'::regclass[]
+      SELECT '#t'::regclass[]
+      SELECT '{nosuch}'::regtype[]
+      SELECT true::regclass[]
       SELECT to_regclass('a b'), to_regclass(''), to_regclass('select'), to_regclass('"a')
       SELECT 'a b'::regclass
       CREATE TABLE "default" (k INT); SELECT 'default'::regclass, to_regclass('DEFAULT'), 'public.default'::regclass
@@ -94,6 +118,33 @@ class ObjectIdAgreementTest extends GatewayTest {
       }
     }
     all.assertAll();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1299::regproc",
+        "SELECT '1299'::regproc",
+        "SELECT n::regprocedure FROM generate_series(0, 1) n",
+        "SELECT 'now()'::regprocedure",
+        "SELECT 'now'::regproc::oid",
+        "SELECT '{now}'::regproc[]",
+        "SELECT '{now()}'::regprocedure[]"
+      })
+  void whatNeedsAFunctionsOidIsRefused(String query) {
+    assertThatThrownBy(() -> one.run(query)).hasMessageContaining("functions have no oids");
+    assertThat(outcome(one, query)).isEqualTo("0A000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE VIEW #v AS SELECT '{pg_class}'::regclass[]",
+        "CREATE TABLE #t (k INT, a TEXT DEFAULT ARRAY['pg_class']::regclass[])",
+        "CREATE TABLE #t (k INT CHECK (k = ANY (CAST('{pg_class}' AS regclass ARRAY))))"
+      })
+  void aDefinitionRefusesNamesThatWouldNotFollowARename(String definition) {
+    assertThat(outcome(one, definition)).isEqualTo("0A000");
   }
 
   private static String outcome(Sql sql, String statement) {

@@ -24,6 +24,9 @@ public enum CatalogFunction {
   REGROLEIN(BIGINT, 1, TEXT),
   /** Functions have no oids, so this one only checks a name and gives its usual spelling. */
   REGPROCIN(TEXT, 1, TEXT),
+  /** These two know only of "-", which stands for no function. */
+  REGPROCEDUREIN(TEXT, 1, TEXT),
+  SYS_FUNCTION_OID(BIGINT, 1, TEXT),
   /** And from an oid to a name. */
   REGCLASSOUT(TEXT, 1, BIGINT),
   REGTYPEOUT(TEXT, 1, BIGINT),
@@ -31,9 +34,13 @@ public enum CatalogFunction {
   REGROLEOUT(TEXT, 1, BIGINT),
   /** The same from the text of an array to that of another, by the function that is named. */
   SYS_NAMES(TEXT, 2, TEXT, TEXT),
+  /** From an array of names to the text of an array of oids, in the same way. */
+  SYS_OIDS(TEXT, 2, DataType.arrayOf(TEXT), TEXT),
 
   TO_REGCLASS(DataType.objectId("regclass"), 1, TEXT),
   TO_REGTYPE(DataType.objectId("regtype"), 1, TEXT),
+  TO_REGNAMESPACE(DataType.objectId("regnamespace"), 1, TEXT),
+  TO_REGROLE(DataType.objectId("regrole"), 1, TEXT),
   QUOTE_IDENT(TEXT, 1, TEXT),
   FORMAT_TYPE(TEXT, 2, BIGINT, INTEGER),
   PG_TABLE_IS_VISIBLE(BOOLEAN, 1, BIGINT),

@@ -7,6 +7,8 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Elements;
 import io.isochron.executor.function.Functions;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
@@ -29,6 +31,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,41 +41,33 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
 
   private static final Pattern OID = Pattern.compile("-?\\d{1,18}");
 
-  /** These take an oid's digits too. */
-  private static final Set<CatalogFunction> OF_NAMES =
+  /** How a name that stands for nothing is refused. */
+  private static final Set<SqlState> NO_SUCH_NAME =
       Set.of(
-          CatalogFunction.REGCLASSIN,
-          CatalogFunction.REGTYPEIN,
-          CatalogFunction.REGNAMESPACEIN,
-          CatalogFunction.REGROLEIN,
-          CatalogFunction.TO_REGCLASS,
-          CatalogFunction.TO_REGTYPE);
+          SqlState.INVALID_NAME,
+          SqlState.NOT_SUPPORTED,
+          SqlState.UNDEFINED_OBJECT,
+          SqlState.UNDEFINED_SCHEMA,
+          SqlState.UNDEFINED_TABLE);
 
   /** The first argument is not NULL. */
   @Nullable Object answer(CatalogFunction function, Rows in, int row) {
     String text =
         in.column(0) instanceof BytesVector texts ? new String(texts.get(row), UTF_8) : "";
     long oid = number(in, 0, row);
-    if (OF_NAMES.contains(function) && text.matches("-|\\d{1,10}")) {
-      return text.equals("-") ? 0 : Long.parseLong(text);
-    }
     return switch (function) {
-      case REGCLASSIN ->
-          relation(requireName(text))
-              .orElseThrow(
-                  () -> SqlState.UNDEFINED_TABLE.error("relation \"" + text + "\" does not exist"));
-      case TO_REGCLASS -> nameIn(text).flatMap(this::relation).orElse(null);
-      case REGPROCIN -> text.matches("-|\\d+") ? text.replaceFirst("^0$", "-") : function(text);
-      case TO_REGTYPE -> typeOidIfAny(text);
-      case REGTYPEIN -> typeOid(text);
-      case REGNAMESPACEIN ->
-          Optional.ofNullable(objects.get().schemas().get(parse(text, Tokens::name)))
-              .orElseThrow(
-                  () -> SqlState.UNDEFINED_SCHEMA.error("schema \"" + text + "\" does not exist"));
-      case REGROLEIN ->
-          objects
-              .get()
-              .roleOid(objects.get().state().access().user(parse(text, Tokens::name)).name());
+      case REGCLASSIN, REGTYPEIN, REGNAMESPACEIN, REGROLEIN -> oidOf(function, text);
+      case TO_REGCLASS -> oidIfAny(CatalogFunction.REGCLASSIN, text);
+      case TO_REGTYPE -> oidIfAny(CatalogFunction.REGTYPEIN, text);
+      case TO_REGNAMESPACE -> oidIfAny(CatalogFunction.REGNAMESPACEIN, text);
+      case TO_REGROLE -> oidIfAny(CatalogFunction.REGROLEIN, text);
+      case REGPROCIN -> text.matches("-|-?\\d+") ? noFunction(text) : function(text);
+      case REGPROCEDUREIN -> noFunction(text);
+      case SYS_FUNCTION_OID -> {
+        String _ = noFunction(text);
+        yield 0;
+      }
+      case SYS_OIDS -> oidsOf(in, row);
       case REGROLEOUT, REGCLASSOUT, REGTYPEOUT, REGNAMESPACEOUT -> nameOf(function, oid);
       case SYS_NAMES ->
           strings(in, row)
@@ -165,6 +161,60 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
     };
   }
 
+  /** The oid of a name, or of its own digits. */
+  private long oidOf(CatalogFunction input, String text) {
+    if (text.matches("-|\\d{1,10}")) {
+      return text.equals("-") ? 0 : Long.parseLong(text);
+    }
+    CatalogObjects all = objects.get();
+    return switch (input) {
+      case REGCLASSIN ->
+          all.find(requireName(text))
+              .orElseThrow(
+                  () -> SqlState.UNDEFINED_TABLE.error("relation \"" + text + "\" does not exist"))
+              .oid();
+      case REGTYPEIN -> typeOid(text);
+      case REGNAMESPACEIN ->
+          Optional.ofNullable(all.schemas().get(requireBareName(text)))
+              .orElseThrow(
+                  () -> SqlState.UNDEFINED_SCHEMA.error("schema \"" + text + "\" does not exist"));
+      case REGROLEIN -> all.roleOid(all.state().access().user(requireBareName(text)).name());
+      default -> throw SqlState.INVALID_PARAMETER.error(input.sqlName() + " gives no oid");
+    };
+  }
+
+  private @Nullable Long oidIfAny(CatalogFunction input, String text) {
+    try {
+      return oidOf(input, text);
+    } catch (IsochronException e) {
+      if (!NO_SUCH_NAME.contains(e.state())) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /** The text of an array that has the oid of each name. */
+  private String oidsOf(Rows in, int row) {
+    String named = new String(((BytesVector) in.column(1)).get(row), UTF_8);
+    CatalogFunction input = CatalogFunction.named(named).orElse(CatalogFunction.SYS_OIDS);
+    var names = (BytesVector) Elements.unpack(DataType.TEXT.array(), in.column(0), row);
+    return IntStream.range(0, names.size())
+        .mapToObj(
+            i -> names.isNull(i) ? "NULL" : "" + oidOf(input, new String(names.get(i), UTF_8)))
+        .collect(Collectors.joining(",", "{", "}"));
+  }
+
+  /** The name of no function. Any other value would need a function's oid or signature. */
+  private static String noFunction(String text) {
+    if (!text.matches("-|0+")) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "functions have no oids or signatures in Isochron, so \"%s\" cannot be converted; use a function's name as a regproc"
+              .formatted(text));
+    }
+    return "-";
+  }
+
   private String nameOf(CatalogFunction output, long oid) {
     CatalogObjects all = objects.get();
     Optional<String> name =
@@ -208,10 +258,6 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
     return Math.round(size) + " " + units.get(unit);
   }
 
-  private Optional<Long> relation(TableName name) {
-    return objects.get().find(name).map(CatalogRelation::oid);
-  }
-
   /** In a string, a keyword is a name too. */
   private static Optional<TableName> nameIn(String text) {
     try {
@@ -226,6 +272,14 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
 
   private static TableName requireName(String text) {
     return nameIn(text).orElseThrow(() -> SqlState.INVALID_NAME.error("invalid name syntax"));
+  }
+
+  private static String requireBareName(String text) {
+    TableName name = requireName(text);
+    if (name.schema() != null) {
+      throw SqlState.INVALID_NAME.error("invalid name syntax");
+    }
+    return name.name();
   }
 
   private String function(String text) {
@@ -272,16 +326,5 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
   private int typeOid(String name) {
     UserTypes own = session.searchPath().types(objects.get().state());
     return PgTypes.oid(parse(name, tokens -> TypeNames.read(tokens.knowing(own))));
-  }
-
-  private @Nullable Integer typeOidIfAny(String name) {
-    try {
-      return typeOid(name);
-    } catch (IsochronException e) {
-      if (e.state() != SqlState.UNDEFINED_OBJECT && e.state() != SqlState.NOT_SUPPORTED) {
-        throw e;
-      }
-      return null;
-    }
   }
 }

@@ -10,6 +10,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.gateway.session.RelationNames;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Setting;
@@ -82,6 +83,10 @@ public final class ViewStrings {
       return;
     }
     RelationStrings strings = RelationStrings.in(text);
+    if (strings.castsToArray()) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "a definition cannot cast to regclass[], since its names would not follow a rename; write ARRAY['name'::regclass, ...]");
+    }
     for (Token string : strings.all()) {
       Optional<String> stored = find(string.text(), state, session.searchPath());
       stored.ifPresent(session.definitions()::uses);

@@ -61,7 +61,7 @@ public final class Exprs {
   private static Expr convert(Expr operand, DataType type, boolean explicit) {
     if (operand.type().scalar().isObjectId() && !operand.type().equals(type)) {
       return convert(ObjectIdCasts.towards(operand, type), type, explicit);
-    } else if (type.isObjectId() && !operand.type().equals(type)) {
+    } else if (type.scalar().isObjectId() && !operand.type().equals(type)) {
       return ObjectIdCasts.to(operand, type);
     }
     if (operand instanceof Expr.Untyped(Expr.Literal(_, byte[] text), String zone, boolean inDoubt)

@@ -44,8 +44,11 @@ public final class ObjectIdCasts {
     return Types.isText(type.scalar().kind()) ? names(value) : oids(value);
   }
 
-  /** A name or a number as a value of such a type. */
+  /** A name or a number as a value of such a type, or several as an array of them. */
   static Expr to(Expr operand, DataType type) {
+    if (type.isArray()) {
+      return new Expr.Cast(Exprs.cast(oidsOf(operand, type), DataType.BIGINT.array()), type, false);
+    }
     boolean isNumber =
         operand instanceof Expr.Untyped(Expr.Literal(_, byte[] text), _, _) && text != null
             ? new String(text, UTF_8).matches("\\d+")
@@ -53,6 +56,15 @@ public final class ObjectIdCasts {
     return isNumber
         ? new Expr.Cast(Exprs.cast(operand, DataType.BIGINT), type, false)
         : new Expr.SessionCall(type + "in", List.of(Exprs.coerce(operand, DataType.TEXT)), type);
+  }
+
+  private static Expr oidsOf(Expr array, DataType type) {
+    if (!Types.isText(array.type().scalar().kind())) {
+      return array;
+    }
+    List<Expr> arguments =
+        List.of(Exprs.cast(array, DataType.TEXT.array()), Expr.Literal.text(type.element() + "in"));
+    return new Expr.SessionCall("sys_oids", arguments, DataType.TEXT);
   }
 
   /** Values that are compared: by their numbers, or by their names if one of the others is text. */

@@ -247,7 +247,7 @@ final class ExprBinder {
     if (objectId != null) {
       return ObjectIds.cast(operand, objectId);
     }
-    Expr cast = Exprs.cast(operand, type);
+    Expr cast = Exprs.cast(ObjectIds.towards(operand, type), type);
     return type.kind() == DataType.Kind.DECIMAL ? Digits.declare(Constants.fold(cast)) : cast;
   }
 

@@ -47,6 +47,12 @@ public final class RelationStrings {
     return lower.contains("regclass") || OF_SEQUENCES.stream().anyMatch(lower::contains);
   }
 
+  /** Whether the text casts to {@code regclass[]}, whose strings are not among those found. */
+  public boolean castsToArray() {
+    return IntStream.range(0, tokens.size())
+        .anyMatch(i -> name(i).equals("regclass") && isArray(i));
+  }
+
   /** Those that name the sequence of a call. */
   public List<Token> ofSequences() {
     return found.keySet().stream().filter(it -> OF_SEQUENCES.contains(found.get(it))).toList();
@@ -79,7 +85,7 @@ public final class RelationStrings {
     boolean isCast = false;
     while (true) {
       int type = is(after + 2, ".") ? after + 3 : after + 1;
-      boolean toRegclass = name(type).equals("regclass");
+      boolean toRegclass = name(type).equals("regclass") && !isArray(type);
       if (is(after, "::") && toRegclass) {
         isCast = true;
         after = type + 1;
@@ -98,6 +104,10 @@ public final class RelationStrings {
     if (isCast || OF_SEQUENCES.contains(function)) {
       found.put(tokens.get(string), function);
     }
+  }
+
+  private boolean isArray(int type) {
+    return is(type + 1, "[") || is(type + 1, "array");
   }
 
   private boolean is(int place, String wordOrSymbol) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class TypeNames {
   /** The types that only a cast can name, whose values stand for things in the catalog. */
   public static final Set<String> OBJECT_IDS =
-      Keywords.of("regclass regnamespace regproc regrole regtype");
+      Keywords.of("regclass regnamespace regproc regprocedure regrole regtype");
 
   public static final Set<String> INTERVAL_FIELDS =
       Keywords.of("year month day hour minute second");
@@ -31,7 +31,8 @@ public final class TypeNames {
   private static final Set<String> UNSUPPORTED =
       Keywords.of(
           """
-          bigserial bit cidr inet jsonpath macaddr money point regclass regnamespace regproc regtype serial
+          bigserial bit cidr inet jsonpath macaddr money point regclass regcollation regconfig
+          regdictionary regnamespace regoper regoperator regproc regprocedure regrole regtype serial
           serial4 serial8 smallserial timetz tsvector varbit xml\
           """);
 
@@ -143,7 +144,11 @@ public final class TypeNames {
         && tokens.accept("with", "time", "zone")) {
       type = new DataType(DataType.Kind.TIMESTAMPTZ, type.precision(), 0);
     }
-    // As in PostgreSQL, the sizes and the number of an array's dimensions mean nothing.
+    return acceptArray(tokens) ? type.array() : type;
+  }
+
+  /** As in PostgreSQL, the sizes and the number of an array's dimensions mean nothing. */
+  public static boolean acceptArray(Tokens tokens) {
     boolean isArray = tokens.accept("array");
     while (tokens.accept("[")) {
       if (!tokens.at("]")) {
@@ -152,7 +157,7 @@ public final class TypeNames {
       tokens.expect("]");
       isArray = true;
     }
-    return isArray ? type.array() : type;
+    return isArray;
   }
 
   private static DataType base(Tokens tokens) {

@@ -580,7 +580,14 @@ final class QueryText {
     tokens.accept("pg_catalog", ".");
     if (tokens.peek().isName() && TypeNames.OBJECT_IDS.contains(tokens.peek().text())) {
       Token name = tokens.next();
-      castTo(new Token(Kind.WORD, name.text(), name.start(), name.end()), DataType.BIGINT);
+      boolean isArray = TypeNames.acceptArray(tokens);
+      DataType type = DataType.objectId(name.text());
+      if (isArray && !type.isObjectId()) {
+        throw tokens.unsupported("an array of " + name.text() + ", since functions have no oids,");
+      }
+      castTo(
+          new Token(Kind.WORD, name.text(), name.start(), name.end()),
+          isArray ? type.array() : type);
     } else if (tokens.peek().kind() == Kind.QUOTED_NAME && tokens.peek().text().equals("char")) {
       tokens.next();
       castTo(cast, DataType.TEXT);
