@@ -35,12 +35,12 @@ After an hour the bound passes half of a `SERIAL`, so nearly every real restore 
 
 | Option | Why not |
 | --- | --- |
-| Stop until `setval` | Nobody knows the last lost number. People set it to the greatest restored id, and so repeat every lost one |
+| **Stop until `setval`** | Chosen, though nobody knows the last lost number. People set it to the greatest restored id, and so repeat every lost one |
 | A slower pace | Half of a `SERIAL` in a month is 400 numbers a second |
 | A band that primaries jump over, for restores alone | Never repeats for one restore. But no existing backup's primary kept to it, two restores share it, and the restored `SERIAL` stops at the band's end |
+| Skip half of the rest, if that is more than a burst and more than the sequence had used in its life | Built, and taken out again. A repeat needed over 715 million lost numbers of a `SERIAL`, but it was a bet that nothing told the operator of. And two restores of one backup went on from the same number, so the second repeated all of the first's |
 
-Chosen: skip half of the rest, if that is more than a burst and more than the sequence had used in its life. A repeat then needs over 715 million lost numbers of a `SERIAL`. Any other sequence stops, as before.
-This is a bet and no proof, and it costs half of the numbers. Two such restores of one backup go on from the same number, and an old backup of the restored cluster stops.
+So the sequence stops. The command and the error give the `setval` to run, and say that the restored rows do not show the lost numbers. The cost is one statement for each `SERIAL` after nearly every restore.
 
 **Left.** A standby at version 5 cannot tell that its dead primary was not paced.
 

@@ -2,6 +2,7 @@ package io.isochron.backup;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.SiteCommand;
+import io.isochron.catalog.machine.LostNumbers;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Sequences;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 /** The sequences that a restore, a recovery or a failover has left in doubt. */
 public final class StoppedSequences {
   private static final String WARNING =
-      "sequence \"%s\" is too narrow to skip the numbers that may have been lost; it gives none until you setval() it to the last one in use";
+      "sequence \"%s\" is too narrow to skip the numbers that may have been lost, and gives none until you %s";
 
   private StoppedSequences() {}
 
@@ -47,6 +48,8 @@ public final class StoppedSequences {
                         && all.counterOf(it).last() == it.options().end())
             .map(Sequence::name)
             .sorted();
-    return Stream.concat(all.inDoubt().stream(), ended).map(WARNING::formatted).toList();
+    return Stream.concat(all.inDoubt().stream(), ended)
+        .map(it -> WARNING.formatted(it, LostNumbers.wayOn(state.access(), it)))
+        .toList();
   }
 }

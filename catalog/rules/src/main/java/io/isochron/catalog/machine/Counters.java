@@ -34,8 +34,8 @@ final class Counters {
     Sequences.Counter counter = counterOf(draft, sequence, take.write());
     if (counter.isInDoubt()) {
       throw SqlState.SEQUENCE_EXHAUSTED.error(
-          "nextval: sequence \"%s\" may have given out numbers that a restore, a recovery or a failover has lost, and is too narrow to skip them all; setval() it to the last number in use"
-              .formatted(sequence.name()));
+          "nextval: sequence \"%s\" may have given out numbers that a restore, a recovery or a failover has lost, and is too narrow to skip them all; %s"
+              .formatted(sequence.name(), LostNumbers.wayOn(draft.access, sequence.name())));
     }
     long first = counter.last();
     if (counter.isCalled() && options.stepsBetween(first, options.end()) > 0) {

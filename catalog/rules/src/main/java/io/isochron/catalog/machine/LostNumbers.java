@@ -1,5 +1,6 @@
 package io.isochron.catalog.machine;
 
+import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Sequences;
@@ -12,6 +13,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Bounds the numbers that the lost end of a log has given out, and moves sequences past them. See
@@ -85,8 +88,8 @@ public final class LostNumbers {
             left < WIDE
                 ? BURST + mostAtOnce(sequence) + Math.max(0, until - from) / MICROS_A_NUMBER
                 : whole;
-        steps = isInDoubt ? 0 : stepsPast(lost, left, sequence, old);
-        isInDoubt = steps == 0;
+        isInDoubt |= !canSpare(lost, left);
+        steps = isInDoubt ? 0 : lost;
         // The burst is spent, so that a later restore of the same log passes this one's numbers.
         dueAt = isInDoubt ? 0 : until + BURST * MICROS_A_NUMBER;
       }
@@ -96,19 +99,18 @@ public final class LostNumbers {
     }
   }
 
-  /**
-   * How far a sequence goes for so many numbers that may be lost, or 0 if it must stop. Time alone
-   * soon allows for all of its rest. One that has used less than half of that in its whole life,
-   * and can spare a burst, then skips this half.
-   */
-  private static long stepsPast(
-      long lost, long left, Sequence sequence, Sequences.Counter counter) {
-    Sequence.Options options = sequence.options();
-    long half = left / 2;
-    boolean hasRoom =
-        half >= BURST + mostAtOnce(sequence)
-            && half > options.stepsBetween(options.start(), counter.last());
-    return lost <= half ? lost : hasRoom ? half : 0;
+  private static boolean canSpare(long lost, long left) {
+    return lost <= left / 2;
+  }
+
+  /** What to do about a stopped sequence, by its stored name. */
+  public static String wayOn(Access access, String sequence) {
+    String name =
+        Stream.of(access.schemaOf(sequence), access.bareName(sequence))
+            .map(it -> '"' + it.replace("\"", "\"\"").replace("'", "''") + '"')
+            .collect(Collectors.joining("."));
+    return "run SELECT setval('%s', N), where N is beyond every number that it ever gave out. The rows here do not show those of the lost writes"
+        .formatted(name);
   }
 
   /** A counter that is set ahead by no more than its burst pays for that, so a skip covers it. */
@@ -137,8 +139,8 @@ public final class LostNumbers {
       long left = left(state.tables().values(), sequence, counter);
       long lost = mostAtOnce(sequence) + SKIPPED_A_MICROSECOND * 1000 * lostTime.abs().toMillis();
       if (!options.cycles() && left > 0 && lost > left / PARTS_OF_THE_REST) {
-        long steps = stepsPast(lost, left, sequence, counter);
-        long to = steps == 0 ? options.end() : counter.last() + steps * options.increment();
+        long to =
+            canSpare(lost, left) ? counter.last() + lost * options.increment() : options.end();
         moves.put(sequence.counter(), counter.at(to, true));
       }
     }

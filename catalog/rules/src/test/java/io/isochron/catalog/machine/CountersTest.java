@@ -117,14 +117,15 @@ class CountersTest {
   }
 
   @Test
-  void afterAnyTimeASerialSkipsHalfOfItsRestUnlessItHasUsedAsMuch() {
+  void aSerialThatCouldHaveGivenOutHalfOfItsRestStops() {
     Sequence sequence = create(DataType.INTEGER, Integer.MAX_VALUE);
-    Sequences restored = restoredAfter(30 * 86_400).sequences();
-    assertThat(restored.inDoubt()).isEmpty();
-    assertThat(restored.counterOf(sequence).last()).isEqualTo(1L << 30);
-    script.submit(new Command.SetCounter(sequence, 0, 800_000_000, true));
-    assertThat(restoredAfter(600).sequences().inDoubt()).isEmpty();
+    assertThat(restoredAfter(3600).sequences().inDoubt()).isEmpty();
     assertThat(restoredAfter(7200).sequences().inDoubt()).containsExactly("s");
+    script.clock = script.clock.plusSeconds(30 * 86_400);
+    long now = ChronoUnit.MICROS.between(Instant.EPOCH, script.clock);
+    script.log(new Request.Recover(List.of(), List.of(), List.of(), 0, now)).accepted();
+    assertThatThrownBy(() -> script.submit(new Command.TakeNumbers(sequence, 0, 1)))
+        .hasMessageContaining("run SELECT setval('\"public\".\"s\"', N)");
   }
 
   @ParameterizedTest
@@ -152,8 +153,6 @@ class CountersTest {
                 .toList();
     assertThat(after.apply(5)).isEmpty();
     assertThat(after.apply(30)).containsExactly(481_000_001L);
-    assertThat(after.apply(90)).containsExactly(1L << 30);
-    script.submit(new Command.SetCounter(sequence, 0, 800_000_000, true));
     assertThat(after.apply(90)).containsExactly((long) Integer.MAX_VALUE);
   }
 
