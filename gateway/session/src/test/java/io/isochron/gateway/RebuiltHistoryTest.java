@@ -136,6 +136,27 @@ class RebuiltHistoryTest extends WithUsers {
   }
 
   @Test
+  void rowsThatOnlyADroppedKeyColumnToldApartKeepTheirOwnAuthors() throws SQLException {
+    one.run("CREATE TABLE #_t (k INTEGER, j INTEGER, v INTEGER, PRIMARY KEY (k, j))");
+    one.run("INSERT INTO #_t VALUES (1, 1, 5)");
+    one.run("INSERT INTO #_t VALUES (1, 2, 5)");
+    one.run("ALTER TABLE #_t SET (shards = 4)");
+    one.run("DELETE FROM #_t WHERE j = 1");
+    one.run("ALTER TABLE #_t DROP COLUMN j, ADD PRIMARY KEY (k)");
+    assertThat(versions("#_t", "k, v")).isEqualTo("1,5,2,5;1,5,3,null");
+  }
+
+  @Test
+  void rowsThatARebuildMakesAlikeEachStayOneVersion() throws SQLException {
+    one.run("UPSERT INTO # VALUES (3, 'a', 10)");
+    one.run("UPSERT INTO # VALUES (4, 'a', 10), (5, 'a', 10)");
+    one.run("ALTER TABLE # ALTER id TYPE NUMERIC(20, 1)");
+    one.run("ALTER TABLE # DROP COLUMN id");
+    one.run("ALTER TABLE # SET (shards = 2)");
+    assertThat(versions("#", "n")).isEqualTo("10,0,null;10,1,null;10,2,null;10,2,null;20,0,null");
+  }
+
+  @Test
   void aTransactionThatRebuildsATableIsNotGivenAPartOfItsHistory() throws SQLException {
     one.run("BEGIN; " + WIDEN);
     one.refuses(SqlState.NOT_SUPPORTED, "SELECT * FROM # FOR SYSTEM_TIME ALL");

@@ -168,15 +168,15 @@ final class RebuiltHistory {
   }
 
   /**
-   * Rows that are alike are told apart by their hidden key, so the generations that share one are
-   * joined up first.
+   * Rows that look alike today are told apart by the key that they had, so the generations that
+   * share one are joined up first.
    */
   private Versions versions() {
     List<Versions> runs = new ArrayList<>();
     List<Expr> between = new ArrayList<>();
     for (int first = 0, end; first < generations.size(); first = end) {
       end = first + 1;
-      while (end < generations.size() && isKeyless(first) && isKeyless(end)) {
+      while (end < generations.size() && key(first).equals(key(end))) {
         end++;
       }
       List<Versions> run = new ArrayList<>();
@@ -189,14 +189,29 @@ final class RebuiltHistory {
       }
       runs.add(joinedUp(run, within, true));
     }
-    return joinedUp(runs, between, false);
+    return acrossKeys(runs, between);
   }
 
-  private boolean isKeyless(int nth) {
-    return generations.get(nth).schema().hasHiddenKey();
+  /** One rebuild at a time, since rows that are alike must be counted on each side of it. */
+  private Versions acrossKeys(List<Versions> runs, List<Expr> between) {
+    if (runs.size() == 1) {
+      return runs.getFirst();
+    }
+    int half = runs.size() / 2;
+    Versions earlier = acrossKeys(runs.subList(0, half), between.subList(0, half - 1));
+    Versions later =
+        acrossKeys(runs.subList(half, runs.size()), between.subList(half, between.size()));
+    return joinedUp(List.of(earlier, later), List.of(between.get(half - 1)), false);
   }
 
-  /** It has the hidden key of its own generation as one more value, or else NULL. */
+  /** The ids and types of a generation's key, which may be hidden. */
+  private List<ScanColumn> key(int nth) {
+    return generations.get(nth).schema().keyColumns().stream()
+        .<ScanColumn>map(ScanColumn::of)
+        .toList();
+  }
+
+  /** It has the key of its own generation as further values. */
   private Versions scan(int nth) {
     Generation generation = generations.get(nth);
     List<ScanColumn> scanned =
@@ -219,9 +234,7 @@ final class RebuiltHistory {
         new ArrayList<>(
             ExprTrees.map(
                 generation.values(), it -> ExprTrees.mapInputs(it, in -> columns.get(in.index()))));
-    if (isKeyless(nth)) {
-      values.add(stored.values.getLast());
-    }
+    key(nth).forEach(it -> values.add(columns.get(scanned.indexOf(it))));
     Expr to =
         nth == generations.size() - 1
             ? stored.to
@@ -233,10 +246,10 @@ final class RebuiltHistory {
    * All the versions of some parts, with those made one that are alike on both sides of a rebuild.
    *
    * @param rebuilds the deltas between the parts
-   * @param byHiddenKey whether a value beyond the table's columns counts, rather than the last
-   *     generation's hidden key
+   * @param byKey whether the parts share a key, which follows the table's columns. If not, there is
+   *     one rebuild, and rows that are alike are paired in turn
    */
-  private Versions joinedUp(List<Versions> parts, List<Expr> rebuilds, boolean byHiddenKey) {
+  private Versions joinedUp(List<Versions> parts, List<Expr> rebuilds, boolean byKey) {
     Versions all = union(parts);
     int width = schema.columns().size();
     List<Expr> values = all.values.subList(0, width);
@@ -248,8 +261,16 @@ final class RebuiltHistory {
     List<Expr> alike =
         new ArrayList<>(
             ExprTrees.map(
-                byHiddenKey ? all.values : values.subList(0, schema.visibleColumns().size()),
+                byKey ? all.values : values.subList(0, schema.visibleColumns().size()),
                 Looks::asShown));
+    Node rows = all.node;
+    if (!byKey) {
+      Window turns = new Window();
+      Expr turn = turns.call("row_number", SO_FAR);
+      List<Expr> side = Stream.concat(alike.stream(), Stream.of(isCopy, isCopied)).toList();
+      rows = turns.over(rows, side, either(isCopy, all.to, all.from));
+      alike.add(turn);
+    }
     alike.add(Exprs.or(List.of(isCopy, isCopied)));
 
     Window neighbours = new Window();
@@ -257,7 +278,7 @@ final class RebuiltHistory {
     Expr isContinued = both(isCopied, neighbours.call("lead", SO_FAR, all.from), all.to);
     Window chains = new Window();
     Expr began = chains.call("max", SO_FAR, only(Exprs.not(goesOn), all.from));
-    Node chained = chains.over(neighbours.over(all.node, alike, all.from), alike, all.from);
+    Node chained = chains.over(neighbours.over(rows, alike, all.from), alike, all.from);
     return new Versions(
         Node.filter(chained, List.of(Exprs.not(isContinued))), values, began, all.to, all.shard);
   }
