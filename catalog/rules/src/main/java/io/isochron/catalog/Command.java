@@ -639,6 +639,16 @@ public sealed interface Command {
   /** Makes those of the moves that still apply and that name only members. */
   record Place(List<Move> moves) implements Command {}
 
+  /** Notes which holders have fallen behind their shards' released changes, or have caught up. */
+  @Since(5)
+  record NoteArrears(List<Arrears> tables) implements Command {}
+
+  @Since(5)
+  record Arrears(int table, List<Standing> copies) {}
+
+  @Since(5)
+  record Standing(int shard, String holder, boolean isBehind) {}
+
   /**
    * Marks a run of a node as up or down. Down rolls back the writes that it opened or streams to.
    */

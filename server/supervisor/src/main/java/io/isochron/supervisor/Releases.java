@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,16 +39,19 @@ final class Releases {
   private static final Duration BACKLOG_GRACE = Duration.ofSeconds(10);
 
   private static final int TABLES_AN_ENTRY = 1000;
+  private static final int NOTES_AN_ENTRY = 32;
 
   private final SupervisorSettings settings;
   private final Scheduler scheduler;
   private final Watch watch;
+  private final Arrears arrears;
   private @Nullable Long crowdedSince;
 
   Releases(SupervisorSettings settings, Scheduler scheduler, Watch watch) {
     this.settings = settings;
     this.scheduler = scheduler;
     this.watch = watch;
+    arrears = new Arrears(watch);
   }
 
   List<Command> due(CatalogState state) {
@@ -56,6 +60,8 @@ final class Releases {
     List<String> leaving =
         state.nodes().values().stream().filter(Node::leaving).map(Node::name).toList();
     List<Command.Release> releases = new ArrayList<>();
+    List<Command.Arrears> notes = new ArrayList<>();
+    arrears.beginRound();
     for (Table table : state.tables().values()) {
       long[] through = new long[table.shardCount()];
       boolean any = false;
@@ -74,13 +80,21 @@ final class Releases {
         through[number] = needed > shard.released() ? needed : 0;
         any |= through[number] > 0;
       }
+      List<Command.Standing> changes = arrears.changes(state, table, through);
+      if (!changes.isEmpty() && state.formatVersion() >= 5) {
+        notes.add(new Command.Arrears(table.id(), changes));
+      }
       if (any) {
         releases.add(new Command.Release(table.id(), through));
       }
     }
-    return releases.stream()
-        .gather(Gatherers.windowFixed(TABLES_AN_ENTRY))
-        .<Command>map(Command.ReleaseAll::new)
+    return Stream.<Command>concat(
+            notes.stream()
+                .gather(Gatherers.windowFixed(NOTES_AN_ENTRY))
+                .map(Command.NoteArrears::new),
+            releases.stream()
+                .gather(Gatherers.windowFixed(TABLES_AN_ENTRY))
+                .map(Command.ReleaseAll::new))
         .toList();
   }
 
@@ -105,8 +119,9 @@ final class Releases {
       if (holder.durable() && copy != null && copy.condition() == HealthCalls.Condition.SERVING) {
         byDomain.merge(domains.of(holder), durable, Math::max);
       }
-      // One that is already catching up from a peer's changes can fetch these too.
-      boolean catchingUp = durable > 0 && durable < shard.released();
+      // One that is being built or is catching up from a peer's changes can fetch these too.
+      boolean catchingUp =
+          durable < shard.released() && (durable > 0 || shard.behind().contains(holder.name()));
       if (patience == Patience.EVERY_COPY
           || patience == Patience.LIVE_COPIES && holder.up() && !catchingUp) {
         slowest = Math.min(slowest, durable);

@@ -2,6 +2,7 @@ package io.isochron.host;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.core.bytes.Format;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
@@ -16,6 +17,7 @@ import io.isochron.host.stage.Stages;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.rpc.Network;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -68,6 +70,7 @@ final class HealthServer {
     network.serve(
         HealthCalls.AWAIT_COPIES,
         it -> scheduler.spawn(() -> await(it.index(), it.delta(), it::copies)));
+    network.serve(HealthCalls.AWAIT_ANY_COPY, it -> scheduler.spawn(() -> awaitAny(it)));
     network.serve(
         HealthCalls.FENCE,
         request ->
@@ -127,12 +130,30 @@ final class HealthServer {
 
   private Done await(long index, long delta, Supplier<Stream<CopyId>> awaited) {
     Deadline deadline = scheduler.deadline(PATIENCE);
+    follow(index, deadline);
+    if (!copies.awaitApplied(awaited.get(), delta, deadline)) {
+      throw stillBehind();
+    }
+    return Done.DONE;
+  }
+
+  private HealthCalls.Applied awaitAny(HealthCalls.AwaitCopies request) {
+    Deadline deadline = scheduler.deadline(PATIENCE);
+    follow(request.index(), deadline);
+    List<CopyId> applied = copies.awaitAny(request.copies().toList(), request.delta(), deadline);
+    if (applied.isEmpty()) {
+      throw stillBehind();
+    }
+    return new HealthCalls.Applied(applied);
+  }
+
+  private void follow(long index, Deadline deadline) {
     if (!catalog.changed().await(() -> catalog.state().index() >= index, deadline)) {
       throw SqlState.UNAVAILABLE.error("it has not heard of the delta from the catalog");
     }
-    if (!copies.awaitApplied(awaited.get(), delta, deadline)) {
-      throw SqlState.UNAVAILABLE.error("some of its copies are still behind");
-    }
-    return Done.DONE;
+  }
+
+  private static IsochronException stillBehind() {
+    return SqlState.UNAVAILABLE.error("some of its copies are still behind");
   }
 }

@@ -60,6 +60,10 @@ public final class HealthCalls {
   public static final Method<AwaitCopies, Done> AWAIT_COPIES =
       Method.of("await-copies", Lane.CONTROL, AwaitCopies.class, Done.class);
 
+  /** The same, but it answers as soon as any of them has, with all that have. */
+  public static final Method<AwaitCopies, Applied> AWAIT_ANY_COPY =
+      Method.of("await-any-copy", Lane.CONTROL, AwaitCopies.class, Applied.class);
+
   /** Whether an engine node's tries at sweeping or scrubbing the cold store are failing. */
   public static final Method<Done, Boolean> FAILS_COLD_STORE =
       Method.of("fails-cold-store", Lane.CONTROL, Done.class, Boolean.class);
@@ -190,6 +194,9 @@ public final class HealthCalls {
                       .mapToObj(shard -> new CopyId(it.getKey(), shard)));
     }
   }
+
+  @Since(5)
+  public record Applied(List<CopyId> copies) {}
 
   public record Fence(CopyId copy, String reason) {}
 

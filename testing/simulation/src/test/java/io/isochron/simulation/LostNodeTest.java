@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,9 +28,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LostNodeTest {
   private static final List<String> KEYS = Scene.keys(1000);
   private static final SupervisorSettings USUAL = SupervisorSettings.STANDARD;
-
-  /** A wait for a delta ends once the new copy has it, and the old one is struck off after that. */
-  private static final Duration HANDOVER = Duration.ofSeconds(2);
 
   /** Shard 0 has a megabyte, and its stage has been released. */
   private static void play(
@@ -58,8 +57,8 @@ class LostNodeTest {
           assertThat(scene.versions("column", true))
               .hasSize(1001)
               .contains(KEYS.getFirst() + "@" + delta);
-          scene.clock.sleep(Duration.ofSeconds(15));
-          assertThat(scene.catalog.state().copiesOn(lost)).isZero();
+          assertStruckOffOnceReplaced(scene, lost, 1);
+          assertStruckOffOnceReplaced(scene, lost, scene.table().shardCount());
         });
   }
 
@@ -151,7 +150,7 @@ class LostNodeTest {
 
           scene.add("memory", 3);
           scene.awaitApplied();
-          scene.clock.sleep(HANDOVER);
+          assertStruckOffOnceReplaced(scene, lost, 1);
           assertThat(holders(scene)).contains("memory-3").doesNotContain(lost);
         });
   }
@@ -170,7 +169,7 @@ class LostNodeTest {
 
           scene.node(other(lost)).disk.capacity(2_000_000);
           scene.awaitApplied();
-          scene.clock.sleep(HANDOVER);
+          assertStruckOffOnceReplaced(scene, lost, 1);
           assertThat(holders(scene)).contains(other(lost)).doesNotContain(lost);
         });
   }
@@ -225,6 +224,17 @@ class LostNodeTest {
           assertThat(scene.versions(wiped, true)).hasSize(KEYS.size());
           assertThat(asked).containsExactly(kin.name(), scene.holder("row"));
         });
+  }
+
+  /** Once some shards' new copies are built, the old ones are gone at the very next look. */
+  private static void assertStruckOffOnceReplaced(Scene scene, String lost, int shards) {
+    Supplier<List<Shard>> watched = () -> scene.table().shards().subList(0, shards);
+    Predicate<Shard> isGone = it -> !it.holders().contains(lost);
+    Predicate<Shard> isReplaced =
+        it -> it.holders().size() > SimCluster.ENGINES.size() && it.behind().isEmpty();
+    scene.await(() -> watched.get().stream().allMatch(isGone.or(isReplaced)));
+    scene.clock.sleep(Scene.LOOK);
+    assertThat(watched.get()).allMatch(isGone);
   }
 
   private static Resilience.Verdict verdict(Scene scene, String name) {

@@ -66,6 +66,10 @@ import java.util.stream.Stream;
 /** A simulated cluster in which nothing goes wrong but what a test does to it, with one table. */
 final class Scene {
   static final Duration WAIT = Duration.ofSeconds(30);
+
+  /** How often {@link #await} looks: every second round of the supervisor. */
+  static final Duration LOOK = Duration.ofMillis(500);
+
   static final SupervisorSettings SUPERVISION =
       new SupervisorSettings(
           new SupervisorSettings.Healing(
@@ -447,7 +451,7 @@ final class Scene {
   /** Waits in simulated time, which runs out if the condition never holds. */
   void await(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
-      clock.sleep(Duration.ofMillis(500));
+      clock.sleep(LOOK);
     }
   }
 }

@@ -155,7 +155,9 @@ public final class CarriedRows {
       Table table = requireNonNull(tables.get(backfill.table()));
       List<Shard> shards = new ArrayList<>(table.shards());
       Shard old = shards.get(backfill.shard());
-      shards.set(backfill.shard(), new Shard(old.holders(), old.released(), backfill.pending()));
+      shards.set(
+          backfill.shard(),
+          new Shard(old.holders(), old.released(), backfill.pending(), old.behind()));
       tables = tables.plus(table.id(), table.withShards(List.copyOf(shards)));
     }
     return state.withDefinitions(state.lastDelta(), tables, state.tags(), state.views(), state);

@@ -30,6 +30,7 @@ public final class Bookkeeping {
       case Command.Tick _,
           Command.Mark _,
           Command.Place _,
+          Command.NoteArrears _,
           Command.Release _,
           Command.ReleaseAll _,
           Command.Open _,

@@ -120,7 +120,11 @@ public final class RestoredState {
                     table.shards().stream()
                         .map(
                             it ->
-                                new Shard(it.holders(), Math.min(last, it.lastChange()), List.of()))
+                                new Shard(
+                                    it.holders(),
+                                    Math.min(last, it.lastChange()),
+                                    List.of(),
+                                    it.behind()))
                         .toList()));
       }
     }

@@ -179,6 +179,7 @@ public final class Rules {
       case Command.MarkColdFile mark -> Retention.mark(draft, mark);
       case Command.ClaimColdStore claim -> Retention.claimStore(draft, sender, claim);
       case Command.Place place -> place.moves().forEach(move -> Tables.move(draft, move));
+      case Command.NoteArrears note -> note.tables().forEach(it -> Tables.noteArrears(draft, it));
       case Command.Mark mark -> Nodes.mark(draft, mark.boot(), mark.up());
       case Command.Upgrade upgrade -> ClusterVersion.raise(draft, upgrade.version());
       case Command.AddNode add -> Nodes.add(draft, add.node());

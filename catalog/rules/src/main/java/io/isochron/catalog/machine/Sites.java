@@ -136,6 +136,7 @@ public final class Sites {
           Command.MarkColdFile _,
           Command.ClaimColdStore _,
           Command.Place _,
+          Command.NoteArrears _,
           Command.Mark _,
           Command.AddNode _,
           Command.RetireNode _,

@@ -121,7 +121,7 @@ final class Tables {
       }
       List<String> holders =
           Stream.concat(shard.holders().stream(), wanted.stream()).distinct().toList();
-      placed.add(new Shard(holders, shard.released(), shard.pending()));
+      placed.add(shard.withHolders(holders));
     }
     return table.withShards(List.copyOf(placed));
   }
@@ -187,6 +187,20 @@ final class Tables {
     }
   }
 
+  static void noteArrears(Draft draft, Command.Arrears arrears) {
+    Table table = draft.tables.get(arrears.table());
+    if (table == null) {
+      return;
+    }
+    List<Shard> shards = new ArrayList<>(table.shards());
+    for (Command.Standing it : arrears.copies()) {
+      if (it.shard() >= 0 && it.shard() < shards.size()) {
+        shards.set(it.shard(), shards.get(it.shard()).withBehind(it.holder(), it.isBehind()));
+      }
+    }
+    draft.put(table.withShards(List.copyOf(shards)));
+  }
+
   static void move(Draft draft, Command.Move move) {
     Table table = draft.tables.get(move.table());
     if (table == null || move.shard() < 0 || move.shard() >= table.shardCount()) {
@@ -197,10 +211,7 @@ final class Tables {
         && !move.holders().isEmpty()
         && draft.nodes.keySet().containsAll(move.holders())) {
       List<Shard> shards = new ArrayList<>(table.shards());
-      shards.set(
-          move.shard(),
-          new Shard(
-              move.holders().stream().distinct().toList(), shard.released(), shard.pending()));
+      shards.set(move.shard(), shard.withHolders(move.holders().stream().distinct().toList()));
       draft.put(table.withShards(List.copyOf(shards)));
     }
   }

@@ -9,15 +9,21 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.Peers;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 
 /** One wait for the {@link AwaitedCopies} of a delta, which may move meanwhile. For one thread. */
 final class AppliedWait {
@@ -42,6 +48,13 @@ final class AppliedWait {
   private final long delta;
   private final Map<String, Question> asked = new HashMap<>();
 
+  /**
+   * The last question to each node about copies that others could stand in for, and its answers.
+   */
+  private final Map<String, CompletableFuture<HealthCalls.Applied>> polled = new HashMap<>();
+
+  private final Map<String, Set<CopyId>> confirmed = new HashMap<>();
+
   AppliedWait(Peers peers, long delta) {
     this.peers = peers;
     this.delta = delta;
@@ -58,19 +71,22 @@ final class AppliedWait {
       CatalogState state = latest.index() > first.index() ? latest : first;
       Map<String, CompletableFuture<Done>> replies = new TreeMap<>();
       noteFailures(behind);
-      AwaitedCopies.of(state, delta)
-          .forEach((node, shards) -> replies.put(node, ask(state, node, shards)));
+      AwaitedCopies awaited = AwaitedCopies.of(state, delta);
+      awaited.required.forEach((node, shards) -> replies.put(node, ask(state, node, shards)));
+      undecided(awaited).forEach((node, shards) -> poll(state, node, shards));
       Deadline glance = scheduler.deadline(GLANCE);
       replies.values().forEach(reply -> scheduler.awaitDone(reply, glance.remaining()));
 
       replies.values().removeIf(reply -> reply.state() == Future.State.SUCCESS);
-      if (replies.isEmpty()) {
+      Set<String> waitedFor = new TreeSet<>(replies.keySet());
+      waitedFor.addAll(undecided(awaited).keySet());
+      if (waitedFor.isEmpty()) {
         return;
       }
       noteFailures(behind);
-      behind.keySet().retainAll(replies.keySet());
+      behind.keySet().retainAll(waitedFor);
       // However short the wait, each node has its say once.
-      if (deadline.hasPassed() && behind.size() == replies.size()) {
+      if (deadline.hasPassed() && behind.size() == waitedFor.size()) {
         throw SqlState.UNAVAILABLE.error(
             "delta %d was not applied everywhere within max_wait (%s)"
                 .formatted(delta, String.join("; ", behind.values())));
@@ -80,12 +96,51 @@ final class AppliedWait {
   }
 
   private void noteFailures(Map<String, String> behind) {
-    asked.forEach(
-        (node, question) -> {
-          if (question.reply.isCompletedExceptionally()) {
-            behind.put(node, node + ": " + question.reply.exceptionNow().getMessage());
+    BiConsumer<String, CompletableFuture<?>> note =
+        (node, reply) -> {
+          if (reply.isCompletedExceptionally()) {
+            behind.put(node, node + ": " + reply.exceptionNow().getMessage());
+          }
+        };
+    polled.forEach(note);
+    asked.forEach((node, question) -> note.accept(node, question.reply));
+  }
+
+  /** By node, the copies that could still settle a choice. */
+  private Map<String, Map<Integer, BitSet>> undecided(AwaitedCopies awaited) {
+    polled.forEach(
+        (node, reply) -> {
+          if (reply.state() == Future.State.SUCCESS) {
+            confirmed
+                .computeIfAbsent(node, _ -> new HashSet<>())
+                .addAll(reply.resultNow().copies());
           }
         });
+    Map<String, Map<Integer, BitSet>> open = new TreeMap<>();
+    for (AwaitedCopies.Choice choice : awaited.choices) {
+      List<String> nodes = choice.need().nodes();
+      List<String> lacking =
+          nodes.stream()
+              .filter(node -> !confirmed.getOrDefault(node, Set.of()).contains(choice.copy()))
+              .toList();
+      if (nodes.size() - lacking.size() < choice.need().count()) {
+        lacking.forEach(node -> AwaitedCopies.add(open, node, choice.copy()));
+      }
+    }
+    return open;
+  }
+
+  private void poll(CatalogState state, String name, Map<Integer, BitSet> shards) {
+    CompletableFuture<HealthCalls.Applied> last = polled.get(name);
+    if (last == null || last.isDone()) {
+      polled.put(
+          name,
+          peers.call(
+              requireNonNull(state.nodes().get(name)),
+              HealthCalls.AWAIT_ANY_COPY,
+              HealthCalls.AwaitCopies.of(state.index(), delta, shards),
+              TIMEOUT));
+    }
   }
 
   /** A question that is still open is not asked again, even for more copies, until it ends. */

@@ -7,8 +7,10 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.bytes.Format;
+import io.isochron.engine.CopyId;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,16 +21,26 @@ import java.util.stream.Collectors;
 /**
  * The copies that must have a delta before it counts as applied in every engine.
  *
- * <p>Of the shards that the delta changed, and of any with an earlier change that some copy may
- * lack, they are those that are to stay: a successor counts in place of the copy that it replaces.
- * Every other shard was applied before its node was lost or its move began, so nobody waits for
- * those.
+ * <p>Each engine needs as many copies of a shard as are to stay. Where it has more, because one is
+ * moving or being replaced, any of them will do. A copy that is down counts as having the delta if
+ * it is known to have applied it before, and the delta left its shard alone.
  */
 final class AwaitedCopies {
-  private record Layout(List<String> copies, List<String> holders, boolean isOwed) {}
+  /** So many of some nodes must have the delta. */
+  record Need(List<String> nodes, int count) {}
+
+  record Choice(CopyId copy, Need need) {}
+
+  private record Layout(
+      List<String> copies, List<String> holders, List<String> behind, boolean isOwed) {}
+
+  /** The copies that no other can stand in for: by node's name, the shards of each table. */
+  final Map<String, Map<Integer, BitSet>> required = new TreeMap<>();
+
+  final List<Choice> choices = new ArrayList<>();
 
   private final Placement placement;
-  private final Map<Layout, List<Node>> known = new HashMap<>();
+  private final Map<Layout, List<Need>> known = new HashMap<>();
 
   private AwaitedCopies(CatalogState state) {
     Set<String> down =
@@ -45,46 +57,56 @@ final class AwaitedCopies {
             Placement.Borrowing.FOR_WANT_OF_NODES);
   }
 
-  /** For each node's name, the shards of each table. */
-  static Map<String, Map<Integer, BitSet>> of(CatalogState state, long delta) {
-    AwaitedCopies rule = new AwaitedCopies(state);
-    Map<String, Map<Integer, BitSet>> byNode = new TreeMap<>();
+  static AwaitedCopies of(CatalogState state, long delta) {
+    AwaitedCopies awaited = new AwaitedCopies(state);
     for (Table table : state.tables().values()) {
       for (int number = 0; number < table.shardCount(); number++) {
         Shard shard = table.shards().get(number);
         boolean isOwed = shard.released() == delta || shard.neededFor(delta) > shard.released();
-        Layout layout = new Layout(table.copies(), shard.holders(), isOwed);
-        for (Node node : rule.known.computeIfAbsent(layout, rule::awaited)) {
-          byNode
-              .computeIfAbsent(node.name(), _ -> new TreeMap<>())
-              .computeIfAbsent(table.id(), _ -> new BitSet())
-              .set(number);
+        Layout layout = new Layout(table.copies(), shard.holders(), shard.behind(), isOwed);
+        CopyId copy = new CopyId(table.id(), number);
+        for (Need need : awaited.known.computeIfAbsent(layout, awaited::needs)) {
+          if (need.count < need.nodes.size()) {
+            awaited.choices.add(new Choice(copy, need));
+          } else {
+            need.nodes.forEach(node -> add(awaited.required, node, copy));
+          }
         }
       }
     }
-    return byNode;
+    return awaited;
   }
 
-  private List<Node> awaited(Layout shard) {
-    List<Node> holders = placement.nodes(shard.holders);
+  static void add(Map<String, Map<Integer, BitSet>> byNode, String node, CopyId copy) {
+    byNode
+        .computeIfAbsent(node, _ -> new TreeMap<>())
+        .computeIfAbsent(copy.table(), _ -> new BitSet())
+        .set(copy.shard());
+  }
+
+  private List<Need> needs(Layout shard) {
     // A node of a release before format 5 waits for all that it holds.
     if (Format.written() < 5) {
-      return holders;
+      return List.of(new Need(shard.holders, shard.holders.size()));
     }
-    List<Node> staying = placement.kept(shard.copies, shard.holders);
-    if (shard.isOwed) {
-      return staying;
-    }
-    List<Node> established = staying;
-    if (staying.size() < holders.size()) {
-      List<String> unfilled = new ArrayList<>(shard.copies);
-      established = new ArrayList<>();
-      for (Node holder : holders) {
-        if (unfilled.remove(holder.role())) {
-          established.add(holder);
-        }
-      }
-    }
-    return established.stream().filter(Node::up).toList();
+    List<String> staying =
+        placement.kept(shard.copies, shard.holders).stream().map(Node::role).toList();
+    return staying.stream()
+        .distinct()
+        .map(engine -> need(shard, engine, Collections.frequency(staying, engine)))
+        .filter(need -> need.count > 0)
+        .toList();
+  }
+
+  private Need need(Layout shard, String engine, int staying) {
+    List<Node> holders =
+        placement.nodes(shard.holders).stream().filter(it -> it.role().equals(engine)).toList();
+    List<Node> unproven =
+        holders.stream()
+            .filter(it -> it.up() || shard.isOwed || shard.behind.contains(it.name()))
+            .toList();
+    int count = staying - (holders.size() - unproven.size());
+    List<Node> up = unproven.stream().filter(Node::up).toList();
+    return new Need((up.size() >= count ? up : unproven).stream().map(Node::name).toList(), count);
   }
 }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +104,15 @@ public final class Copies {
     }
     context.followed().confirm(delta);
     return true;
+  }
+
+  /** Waits until any of some copies can, and gives all that can. One that has left is not given. */
+  public List<CopyId> awaitAny(List<CopyId> ids, long delta, Deadline deadline) {
+    Predicate<CopyId> has = id -> hasApplied(id, delta) && context.tableIfPlacedHere(id) != null;
+    advanced.await(() -> ids.stream().anyMatch(has), deadline);
+    List<CopyId> applied = ids.stream().filter(has).toList();
+    context.followed().confirm(delta);
+    return applied;
   }
 
   /** The same, out of turn, for just the serving copies that lack only small changes. */
