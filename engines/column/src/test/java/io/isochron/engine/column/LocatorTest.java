@@ -30,8 +30,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,9 +78,12 @@ class LocatorTest {
   private final SimDisk disk = new SimDisk(1);
 
   private static BatchCursor changes(Shape shape, long op, IntStream numbers) {
+    return changes(op, numbers.mapToObj(shape::key));
+  }
+
+  private static BatchCursor changes(long op, Stream<byte[]> unsorted) {
     List<Batch> batches = new ArrayList<>();
-    numbers
-        .mapToObj(shape::key)
+    unsorted
         .sorted(Arrays::compareUnsigned)
         .gather(Gatherers.windowFixed(Batch.ROWS))
         .forEach(
@@ -136,6 +142,61 @@ class LocatorTest {
     try (Copy copy = loaded(held, shape, 1)) {
       IntStream.range(0, 20).forEach(first -> deleteSome(copy, shape, first));
     }
+  }
+
+  /** Keys of random lengths, alphabets and prefixes, so that the packers meet their odd cases. */
+  @Test
+  void anyKeysEndJustTheirOwnRows() {
+    long first = Long.getLong("seed", 0);
+    for (long seed = first; seed < first + Long.getLong("seeds", 12); seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      List<byte[]> keys = randomKeys(random);
+      BitSet there = new BitSet();
+      Disk folder = new SimDisk(seed).mount();
+      try (Copy copy = new ColumnProvider(1, 1).open(folder, 1 << 26).open(new CopyId(1, 0))) {
+        for (int step = 0; step < 12; step++) {
+          boolean deletes = step > 0 && random.nextBoolean();
+          int oneIn = step == 0 ? 2 : 1 << random.nextInt(2, 12);
+          int[] some =
+              IntStream.range(0, keys.size()).filter(_ -> random.nextInt(oneIn) == 0).toArray();
+          long op = deletes ? ColumnIds.DELETE : ColumnIds.UPSERT;
+          apply(copy, changes(op, IntStream.of(some).mapToObj(keys::get)));
+          IntStream.of(some).forEach(key -> there.set(key, !deletes));
+          if (step == 0 || random.nextBoolean()) {
+            copy.checkpoint();
+            settle(copy);
+          }
+          assertThat(count(copy, Scan.at(copy.applied())))
+              .as("seed " + seed)
+              .isEqualTo(there.cardinality());
+        }
+        BytesVector all = new BytesVector(0);
+        keys.forEach(all::append);
+        var found = copy.lookup(copy.applied(), all);
+        assertThat(
+                IntStream.range(0, keys.size()).filter(i -> found.get(i).exists() != there.get(i)))
+            .as("seed " + seed)
+            .isEmpty();
+      }
+    }
+  }
+
+  private static List<byte[]> randomKeys(SplittableRandom random) {
+    byte[] prefix = new byte[random.nextBoolean() ? 0 : random.nextInt(20)];
+    random.nextBytes(prefix);
+    int longest = 1 + random.nextInt(random.nextBoolean() ? 8 : 70);
+    int shortest = random.nextBoolean() ? longest : random.nextInt(longest);
+    int mask = random.nextBoolean() ? 255 : random.nextInt(1, 256);
+    int base = random.nextBoolean() ? 0 : random.nextInt(256);
+    Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    for (int tries = random.nextInt(100, 200_000); tries > 0; tries--) {
+      byte[] key = Arrays.copyOf(prefix, prefix.length + random.nextInt(shortest, longest + 1));
+      for (int i = prefix.length; i < key.length; i++) {
+        key[i] = (byte) (base + (random.nextInt() & mask));
+      }
+      keys.add(key);
+    }
+    return List.copyOf(keys);
   }
 
   @Test

@@ -21,6 +21,7 @@ import io.isochron.testkit.sim.SimDisk;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -173,6 +174,43 @@ class MemoryEngineTest {
     copy.close();
     assertThat(engine.memory().orElseThrow().usedBytes()).isZero();
     copy = engine.open(ID);
+  }
+
+  @Test
+  void readersBesideAppliesAndUpkeepGetTheRowOfTheirDelta() {
+    apply(copy, upserts(range(0, 200_000)));
+    AtomicBoolean done = new AtomicBoolean();
+    Runnable reader =
+        () -> {
+          SplittableRandom random = new SplittableRandom();
+          while (!done.get()) {
+            long delta = Math.max(1, copy.applied() - random.nextInt(8) / 6);
+            long key = random.nextInt(random.nextInt(8) == 0 ? 200_000 : 8);
+            // Each delta from 2 on writes one of the first eight keys, and every third deletes it.
+            long last = key < 8 ? delta - Math.floorMod(delta - key, 8) : 1;
+            long writer = last < 2 ? 1 : last % 3 == 0 ? 0 : last;
+            assertThat(writers(copy, delta, key))
+                .as("%d at %d", key, delta)
+                .containsExactly(writer);
+          }
+        };
+    var readers =
+        Stream.generate(() -> CompletableFuture.runAsync(reader, Thread.ofPlatform()::start))
+            .limit(3)
+            .toList();
+    try {
+      for (long delta = 2; delta < 10_000; delta++) {
+        LongStream key = LongStream.of(delta % 8);
+        apply(copy, delta % 3 == 0 ? deletes(key) : upserts(key));
+        if (delta % 100 == 0) {
+          settle(copy);
+        }
+      }
+    } finally {
+      done.set(true);
+    }
+    readers.forEach(CompletableFuture::join);
+    assertThat(copy.looksUpInMemory(copy.applied())).isFalse();
   }
 
   @Test
