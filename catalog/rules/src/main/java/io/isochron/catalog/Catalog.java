@@ -84,6 +84,14 @@ public interface Catalog {
     return null;
   }
 
+  /**
+   * A state in which a table reads as in the latest, if this node holds a lease on it and clocks
+   * behave; else null. It may lack commits to other tables. Does not block.
+   */
+  default @Nullable CatalogState leased(int table) {
+    return null;
+  }
+
   /** What a state is proven to be good for. Each includes those before it. */
   enum Scope {
     /** It has every change that a client has been told of, but perhaps for small commits. */

@@ -25,6 +25,7 @@ import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import io.isochron.core.schema.StoredExpression;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -550,6 +551,7 @@ public sealed interface Command {
    * @param leavesHot ignores {@code hotFor}, and leaves that policy as it is
    * @param leavesRetain the same for {@code retainFor}
    * @param passesTags the opposite of {@code keep_between_tags}; null leaves that as it is
+   * @param readLease the table's {@code read_lease}; zero is none, and null leaves it as it is
    */
   record SetPolicies(
       int table,
@@ -557,8 +559,23 @@ public sealed interface Command {
       @Nullable Age retainFor,
       @Since(2) boolean leavesHot,
       @Since(2) boolean leavesRetain,
-      @Since(3) @Nullable Boolean passesTags)
+      @Since(3) @Nullable Boolean passesTags,
+      @Since(5) @Nullable Duration readLease)
       implements Definition {
+    public static SetPolicies ofReadLease(int table, Duration length) {
+      return new SetPolicies(table, null, null, true, true, null, length);
+    }
+
+    public SetPolicies(
+        int table,
+        @Nullable Age hotFor,
+        @Nullable Age retainFor,
+        boolean leavesHot,
+        boolean leavesRetain,
+        @Nullable Boolean passesTags) {
+      this(table, hotFor, retainFor, leavesHot, leavesRetain, passesTags, null);
+    }
+
     public SetPolicies(int table, @Nullable Age hotFor, @Nullable Age retainFor) {
       this(table, hotFor, retainFor, false, false, null);
     }

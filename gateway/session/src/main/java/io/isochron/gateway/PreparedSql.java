@@ -74,6 +74,9 @@ final class PreparedSql implements Prepared {
 
   private long stepsBefore;
 
+  /** Whether that delta may be older than commits to other tables. */
+  private boolean isDescribedByLease;
+
   private PreparedSql(
       SessionState session,
       PlanCache plans,
@@ -153,7 +156,7 @@ final class PreparedSql implements Prepared {
       return completedFuture(new PreparedSql(session, plans, dispatch, statement, declared, null));
     }
     Snapshot snapshot = snapshotFor(plannable, session, null);
-    Function<CompiledPlan, Prepared> prepared =
+    Function<CompiledPlan, PreparedSql> prepared =
         plan -> {
           PreparedSql it = new PreparedSql(session, plans, dispatch, statement, declared, plan);
           it.describedAt = snapshot.latestSeen();
@@ -188,16 +191,26 @@ final class PreparedSql implements Prepared {
     // Some drivers prepare every point read afresh. With the state at hand, checking one never
     // waits.
     CatalogState unproven = session.readFloor().unproven(session.settings());
-    CompletableFuture<Optional<CatalogState>> atHand =
+    CatalogState known =
         unproven != null
-                && cached.planned().resolved().keySet().stream().allMatch(it -> it.isLatest())
-            ? completedFuture(Optional.of(unproven))
+            ? unproven
+            : session.readFloor().leased(cached.pointRead().table().id(), session.settings());
+    boolean isKnown =
+        known != null
+            && cached.planned().resolved().keySet().stream().allMatch(it -> it.isLatest());
+    CompletableFuture<Optional<CatalogState>> atHand =
+        isKnown
+            ? completedFuture(Optional.ofNullable(known))
             : session.cancellation().race(session.cluster().freshIfQuick(session.settings()));
     return atHand.thenCompose(
-        state ->
-            state.isPresent() && cached.holdsFor(snapshot.knowing(state.get()))
-                ? completedFuture(prepared.apply(cached))
-                : planAnew.get());
+        state -> {
+          if (state.isEmpty() || !cached.holdsFor(snapshot.knowing(state.get()))) {
+            return planAnew.get();
+          }
+          PreparedSql it = prepared.apply(cached);
+          it.isDescribedByLease = isKnown && unproven == null;
+          return completedFuture(it);
+        });
   }
 
   private static Snapshot snapshotFor(
@@ -346,6 +359,9 @@ final class PreparedSql implements Prepared {
     }
     session.activity().begins(text);
     session.countStep();
+    if (isDescribedByLease && !session.syncsNext()) {
+      describedAt = null;
+    }
     Statement toRun = statement;
     Parameters parameters = new Parameters(parameterTypes, values);
     // Nobody is told of the columns of the query within a DECLARE, a COPY or an EXPLAIN.

@@ -34,8 +34,10 @@ public final class LightQuery {
 
   private final TableRef table;
   private final TableRead read;
+  private final boolean callsSession;
 
-  private LightQuery(Pipeline pipeline) {
+  private LightQuery(Pipeline pipeline, boolean callsSession) {
+    this.callsSession = callsSession;
     table = pipeline.scan().table();
     read =
         TableRead.whole(
@@ -49,6 +51,16 @@ public final class LightQuery {
    * Null if a plan is not light. Only some calls of the session can be answered without waiting.
    */
   public static @Nullable LightQuery of(Plan plan, Predicate<String> quickSessionCalls) {
+    LightQuery plain = of(plan, _ -> false, false);
+    return plain != null ? plain : of(plan, quickSessionCalls, true);
+  }
+
+  public boolean callsSession() {
+    return callsSession;
+  }
+
+  private static @Nullable LightQuery of(
+      Plan plan, Predicate<String> quickSessionCalls, boolean callsSession) {
     Pipeline pipeline = Pipeline.of(plan);
     if (pipeline != null) {
       TableRef table = pipeline.scan().table();
@@ -58,26 +70,26 @@ public final class LightQuery {
               && areCheap(pipeline.columns(), quickSessionCalls)
               && areCheap(pipeline.conditions(), _ -> false)
               && areCheap(table.arguments(), _ -> false);
-      LightQuery query = light ? new LightQuery(pipeline) : null;
+      LightQuery query = light ? new LightQuery(pipeline, callsSession) : null;
       return query != null && query.read.mayFindFew() ? query : null;
     }
     return switch (plan) {
       case Plan.Project it when areCheap(it.columns(), quickSessionCalls) ->
-          of(it.input(), quickSessionCalls);
+          of(it.input(), quickSessionCalls, callsSession);
       case Plan.Filter it when areCheap(List.of(it.condition()), quickSessionCalls) ->
-          of(it.input(), quickSessionCalls);
+          of(it.input(), quickSessionCalls, callsSession);
       case Plan.Sort it
           when areCheap(it.keys().stream().map(SortKey::value).toList(), quickSessionCalls) ->
-          of(it.input(), quickSessionCalls);
+          of(it.input(), quickSessionCalls, callsSession);
       case Plan.Limit it
           when areCheap(
               Stream.concat(Stream.ofNullable(it.offset()), Stream.ofNullable(it.count())).toList(),
               quickSessionCalls) ->
-          of(it.input(), quickSessionCalls);
+          of(it.input(), quickSessionCalls, callsSession);
       case Plan.Aggregate it
           when it.calls().stream().map(AggregateCall::type).allMatch(LightQuery::hasFixedSize)
               && areCheap(Groups.inputs(it.keys(), it.calls()), quickSessionCalls) ->
-          of(it.input(), quickSessionCalls);
+          of(it.input(), quickSessionCalls, callsSession);
       default -> null;
     };
   }

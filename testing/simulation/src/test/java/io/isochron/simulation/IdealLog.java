@@ -6,6 +6,7 @@ import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.Decider;
+import io.isochron.catalog.member.LeaseBook;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.recovery.KeptLog;
@@ -255,6 +256,11 @@ final class IdealLog {
     public CompletableFuture<Outcome> append(
         Entry entry, LongFunction<CompletableFuture<?>> proof) {
       return decider.append(entry, proof);
+    }
+
+    @Override
+    public LeaseBook leases() {
+      return decider.leases();
     }
 
     @Override

@@ -13,10 +13,13 @@ import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.machine.Result;
 import io.isochron.catalog.machine.Step;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Edits;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TableOptions;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Holds each change that a leader decides against what its logged result makes of the state, and
@@ -39,7 +42,10 @@ final class SideBySide {
         new StateDigest(Format.CURRENT), logged.effectOn(before).step(), decided, "its result");
 
     Step frozen = Rules.apply(before, decided.state().index(), decision.asked(), Labels.NONE);
-    if (!isUnknownTo(frozen) && !hasNewWords(before, decision.asked().request())) {
+    if (!isUnknownTo(frozen)
+        && !hasOptions(decided.state())
+        && !hasOptions(before)
+        && !hasNewWords(before, decision.asked().request())) {
       requireSame(FORMAT_4, frozen, decided, "the frozen rules");
     }
   }
@@ -49,10 +55,22 @@ final class SideBySide {
     return request instanceof Request.Submit submit
         && switch (submit.command()) {
           case Command.Tick tick -> !tick.failedLogins().isEmpty();
+          case Command.SetPolicies set -> set.readLease() != null;
           case Command.Define define ->
               define.parts().stream().anyMatch(it -> changesShards(before, it.command()));
           default -> false;
         };
+  }
+
+  /** The frozen rules neither set nor keep these. */
+  private static boolean hasOptions(CatalogState state) {
+    return Stream.concat(
+            state.tables().values().stream().map(Table::options),
+            state.writes().values().stream()
+                .flatMap(write -> Stream.ofNullable(write.branch()))
+                .flatMap(branch -> branch.edits().tables().values().stream())
+                .map(Edits.TableEdit::options))
+        .anyMatch(options -> !options.equals(TableOptions.NONE));
   }
 
   private static boolean changesShards(CatalogState before, Command command) {

@@ -12,6 +12,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Followed;
+import io.isochron.catalog.wire.LeaseMethods;
 import io.isochron.coordinator.history.Archiver;
 import io.isochron.coordinator.read.Progress;
 import io.isochron.coordinator.read.Reads;
@@ -20,6 +21,7 @@ import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.WriteBackDisk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Engine;
 import io.isochron.executor.ShardFragments;
@@ -41,6 +43,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -63,6 +66,9 @@ final class SimCluster {
 
   /** Every member's supervisor acts, as a deposed leader's does until it finds out. */
   boolean rivalSupervisors;
+
+  /** A planted bug: gateways answer a revocation, and do nothing. */
+  boolean keepsRevokedLeases;
 
   /** No member starts while it is set. */
   boolean isCatalogLost;
@@ -232,8 +238,17 @@ final class SimCluster {
         });
   }
 
+  private static Network deaf(Network endpoint) {
+    endpoint.serve(LeaseMethods.REVOKE, _ -> CompletableFuture.completedFuture(Done.DONE));
+    return Plant.intercept(
+        Network.class,
+        endpoint,
+        "serve",
+        (serve, arguments) -> LeaseMethods.REVOKE.equals(arguments[0]) ? null : serve.get());
+  }
+
   private void startGateway(SimNode node, SimProcess process, Network endpoint) {
-    Catalog catalog = plant.in(join(node, process, endpoint));
+    Catalog catalog = plant.in(join(node, process, keepsRevokedLeases ? deaf(endpoint) : endpoint));
     long bufferBytes = List.of(64 << 20, 60_000, 6000).get(world.random().nextInt(3));
     node.gateway =
         new SimNode.Gateway(

@@ -52,6 +52,8 @@ final class Simulation {
   private boolean keepsBooks;
 
   private Bookkeeper bookkeeper;
+  private boolean hasLeases;
+  private Leaseholder leaseholder;
 
   private Simulation(long seed, Plant plant) {
     this(seed, plant, _ -> null);
@@ -112,6 +114,18 @@ final class Simulation {
     simulation.inRecoveries = seed % 4 == 0 ? Disasters.Bug.NONE : null;
     run(seed, simulation);
     return simulation.bookkeeper;
+  }
+
+  /**
+   * A run with read leases. In one of four, the catalog is lost too. Returns how often they served.
+   */
+  static long runWithLeases(long seed, boolean keepsRevokedLeases) {
+    Simulation simulation = new Simulation(seed, Plant.NONE);
+    simulation.hasLeases = true;
+    simulation.cluster.keepsRevokedLeases = keepsRevokedLeases;
+    simulation.inRecoveries = seed % 4 == 0 ? Disasters.Bug.NONE : null;
+    run(seed, simulation);
+    return simulation.leaseholder.served;
   }
 
   /** Adds a client that loads in parts. Returns how many of its writes committed after a move. */
@@ -177,6 +191,13 @@ final class Simulation {
       clients.add(
           clock.spawn(
               () -> keepWorking(clock, () -> resumedWrites += loader.loadInParts() ? 1 : 0, 200)));
+    }
+    if (hasLeases) {
+      leaseholder = new Leaseholder(sessions, cluster.referee, random);
+      clients.add(clock.spawn(() -> keepWorking(clock, sessions, leaseholder::setSomething, 3000)));
+      for (int number = 0; number < 3; number++) {
+        clients.add(clock.spawn(() -> keepWorking(clock, sessions, leaseholder::readForAWhile, 5)));
+      }
     }
     Historian historian = new Historian(sessions, random);
     if (keepsBooks) {

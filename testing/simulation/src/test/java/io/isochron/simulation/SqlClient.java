@@ -40,6 +40,9 @@ final class SqlClient implements Client {
   private final Sessions sessions;
   private final PlanCache plans = new PlanCache();
 
+  /** Whether each statement is the last of its transaction, as far as the protocol would tell. */
+  boolean syncsNext;
+
   SqlClient(Sessions sessions) {
     this.sessions = sessions;
   }
@@ -164,6 +167,11 @@ final class SqlClient implements Client {
     ByteSink text = new ByteSink();
     format.write(column, row, text);
     return new String(text.toArray(), UTF_8);
+  }
+
+  @Override
+  public boolean syncsNext() {
+    return syncsNext;
   }
 
   @Override

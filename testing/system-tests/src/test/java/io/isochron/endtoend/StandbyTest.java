@@ -143,7 +143,7 @@ class StandbyTest extends OnTwoSites {
         ALTER TABLE $.pairs ALTER COLUMN a TYPE TEXT; ALTER TABLE $.pairs RENAME TO renamed; INSERT INTO $.renamed VALUES ('x', 5);
         CREATE TABLE $.doomed (a INTEGER PRIMARY KEY) WITH (shards = 1); INSERT INTO $.doomed VALUES (1); CREATE INDEX of_doomed ON $.doomed (a);
         CREATE TABLE $.dropped (a INTEGER PRIMARY KEY) WITH (shards = 1); INSERT INTO $.dropped VALUES (1); TRUNCATE $.dropped; DROP TABLE $.dropped;
-        CREATE CONSUMER $ FOR TABLE $.orders; CREATE SEQUENCE $.tickets; SELECT nextval('$.tickets'); ALTER TABLE $.renamed SET (retain_history = '90 days')
+        CREATE CONSUMER $ FOR TABLE $.orders; CREATE SEQUENCE $.tickets; SELECT nextval('$.tickets'); ALTER TABLE $.renamed SET (retain_history = '90 days', read_lease = '250ms')
         """;
     first.run(script.replace("$", schema).split(";", -1));
     first.run("BEGIN");

@@ -30,6 +30,7 @@ enum Case {
   MIGRATIONS(0, RandomFaults::migrations),
   RESHAPING(0, RandomFaults::reshaping),
   BATCHES(0, RandomFaults::batches),
+  LEASES(0, RandomFaults::leases),
   CATALOG_LOST(0, CatalogLoss::play),
   DEATH_AND_RESTART(0, run -> MemberFaults.play(run, MemberFaults::deathAndRestart)),
   LONG_ABSENCE(0, run -> MemberFaults.play(run, MemberFaults::longAbsence)),

@@ -7,6 +7,7 @@ import io.isochron.testkit.reshaping.Logbook;
 import io.isochron.torture.clients.Broken;
 import io.isochron.torture.clients.Connections;
 import io.isochron.torture.clients.JdbcLink;
+import io.isochron.torture.clients.LeasedCounter;
 import io.isochron.torture.clients.Patience;
 import io.isochron.torture.clients.Traffic;
 import io.isochron.torture.clients.Trial;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** The whole workload, under faults of our own or of someone else's. */
 final class RandomFaults {
@@ -76,6 +78,29 @@ final class RandomFaults {
     run.note(
         clients.stream().mapToInt(Batcher::commits).sum()
             + " transactions of batches gave the model's rows");
+  }
+
+  /** Beacons would serve the reads before any lease, so no nodes share memory. */
+  static void leases(Run run) throws IOException, SQLException {
+    Rig rig = run.layOut(run.options.nodes, true, UnaryOperator.identity());
+    rig.shareNoMemory();
+    rig.up();
+    insist(run, rig, link -> link.run(LeasedCounter.definition()));
+    LeasedCounter counter = new LeasedCounter();
+    strike(
+        run,
+        rig,
+        (trial, random) -> {
+          Traffic traffic = Traffic.leases(trial, random, counter);
+          rig.patience()
+              .until("leases serve", () -> counter.readsUnderLease() > 0 && counter.value() > 1);
+          return traffic;
+        },
+        Map.of());
+    counter.audit();
+    run.note(
+        "no read missed any of %d commits, and %d were surely under a lease"
+            .formatted(counter.value(), counter.readsUnderLease()));
   }
 
   private static void insist(Run run, Rig rig, Consumer<Link> work) {

@@ -24,6 +24,14 @@ class RandomFaultsTest extends TortureRuns {
   }
 
   @Test
+  void noReadUnderALeaseMissesACommit() {
+    assertPasses(
+        "--case=leases",
+        "--seconds=20",
+        "--faults=PAUSE_GATEWAY,PARTITION,ISOLATE_LEADER,KILL_LEADER");
+  }
+
+  @Test
   void promisesHoldWhileRealServersAreKilledPausedEmptiedAndSetBack() {
     assertPasses("--case=real-engines", "--seconds=0");
   }

@@ -6,6 +6,7 @@ import io.isochron.catalog.history.History;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.member.Decider;
+import io.isochron.catalog.member.LeaseBook;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.wire.Beacon;
@@ -312,6 +313,11 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
   @Override
   public CompletableFuture<Outcome> append(Entry entry, LongFunction<CompletableFuture<?>> proof) {
     return decider.append(entry, proof);
+  }
+
+  @Override
+  public LeaseBook leases() {
+    return decider.leases();
   }
 
   /** This log as its decider sees it. */

@@ -69,6 +69,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   private final UUID clusterId;
   private final MajorityProbe probe;
   private final FreshReads freshReads;
+  private final ReadLeases leases;
   private final PastReads pastReads;
   private final TimeSearch timeSearch;
   private final Boot boot;
@@ -182,6 +183,8 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     poller.start();
     boot = start(nodeName, address, heapBytes);
     follower.guard(boot);
+    leases = new ReadLeases(scheduler, feed, link, found, boot);
+    leases.serve(network);
     timeSearch.serve();
     Lookouts.serve(network, beacons);
     network.serve(
@@ -315,6 +318,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   @Override
   public @Nullable CatalogState freshNow() {
     return freshReads.freshNow();
+  }
+
+  @Override
+  public @Nullable CatalogState leased(int table) {
+    return leases.stateFor(table);
   }
 
   @Override

@@ -65,6 +65,12 @@ final class AuditEvents {
               it.names().stream().map(name -> AuditEvent.of("drop_sequence", name, ""));
           case Command.SetEngines it ->
               one("set_engines", table(before, it.table()), EngineList.print(it.engines()));
+          case Command.SetPolicies it when it.readLease() != null ->
+              one(
+                  "set_policy",
+                  table(before, it.table()),
+                  "read_lease: "
+                      + (it.readLease().isZero() ? "off" : it.readLease().toMillis() + "ms"));
           case Command.SetPolicies it -> {
             TableHistory now = draft.table(it.table()).history();
             yield one(

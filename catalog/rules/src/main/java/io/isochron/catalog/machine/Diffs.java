@@ -97,6 +97,7 @@ final class Diffs {
   static boolean hasOtherOptions(Table old, Table now) {
     return !old.copies().equals(now.copies())
         || !old.indexes().equals(now.indexes())
+        || !old.options().equals(now.options())
         || !Objects.equals(old.history().hotFor(), now.history().hotFor())
         || !Objects.equals(old.history().retainFor(), now.history().retainFor())
         || old.history().passesTags() != now.history().passesTags();
@@ -114,7 +115,8 @@ final class Diffs {
         history.hotFor(),
         history.retainFor(),
         history.passesTags(),
-        cut > (old == null ? 0 : old.history().kept()) ? cut : 0);
+        cut > (old == null ? 0 : old.history().kept()) ? cut : 0,
+        table.options());
   }
 
   /** The entries that a map has gained, or has other values for. */
@@ -194,6 +196,7 @@ final class Diffs {
         Renames.named(draft, table, edit.name())
             .withCopies(edit.copies())
             .withIndexes(edit.indexes())
+            .withOptions(edit.options())
             .withHistory(
                 table.history().withPolicies(edit.hotFor(), edit.retainFor(), edit.passesTags()));
     draft.put(edit.fate() == Fate.DROPPED ? table.droppedBy(delta) : table);

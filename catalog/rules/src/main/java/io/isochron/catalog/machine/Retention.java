@@ -14,6 +14,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.TaggedDeltas;
 import io.isochron.core.error.SqlState;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -24,6 +25,10 @@ final class Retention {
 
   static void setPolicies(Draft draft, Command.SetPolicies set) {
     Table table = draft.table(set.table());
+    Duration lease = set.readLease();
+    if (lease != null) {
+      table = table.withOptions(table.options().withReadLease(lease.isZero() ? null : lease));
+    }
     TableHistory old = table.history();
     draft.put(
         table.withHistory(

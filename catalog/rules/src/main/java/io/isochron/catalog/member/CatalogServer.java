@@ -15,6 +15,8 @@ import io.isochron.catalog.wire.CatalogMethods.Known;
 import io.isochron.catalog.wire.CatalogMethods.Leading;
 import io.isochron.catalog.wire.CatalogMethods.News;
 import io.isochron.catalog.wire.CatalogMethods.Proposal;
+import io.isochron.catalog.wire.LeaseMethods;
+import io.isochron.catalog.wire.LeaseMethods.Lease;
 import io.isochron.catalog.wire.ProbeReply;
 import io.isochron.catalog.wire.Replicated;
 import io.isochron.core.error.IsochronException;
@@ -30,6 +32,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** Answers {@link CatalogMethods} from a replica and its log. */
@@ -79,7 +83,10 @@ public final class CatalogServer {
                 CatalogMethods.Members.among(replica.state().nodes())));
     network.serve(
         CatalogMethods.SUBMIT,
-        proposal -> asLeader(proposal.clusterId(), () -> submit(proposal, proofs)));
+        proposal -> asLeader(proposal.clusterId(), _ -> submit(proposal, proofs)));
+    network.serve(
+        LeaseMethods.ASK,
+        wanted -> asLeader(wanted.clusterId(), term -> lease(term, wanted, network, proofs)));
     network.serve(CatalogMethods.FEED, this::poll);
 
     network.serve(
@@ -103,6 +110,15 @@ public final class CatalogServer {
     return CompletableFuture.completedFuture(new Leading(name, replica.clusterId()));
   }
 
+  private CompletableFuture<Lease> lease(
+      long term, LeaseMethods.Wanted wanted, Network network, LeadProofs proofs) {
+    LeaseBook leases = log.leases();
+    Lease lease = leases == null ? Lease.REFUSED : leases.grant(term, wanted, network);
+    return lease.equals(Lease.REFUSED)
+        ? CompletableFuture.completedFuture(lease)
+        : proofs.prove(term).thenApply(_ -> lease);
+  }
+
   private CompletableFuture<Outcome> submit(Proposal proposal, LeadProofs proofs) {
     if (!(proposal.request() instanceof Request.Start
         || proposal.request() instanceof Request.Submit)) {
@@ -111,7 +127,8 @@ public final class CatalogServer {
     }
     Request request = proposal.request();
     return (proposal.isFirst() && request instanceof Request.Submit
-            ? logOnce(attempt(request, true), () -> log.append(clock.stamp(request), proofs::prove))
+            ? logOnce(
+                attempt(request, true), () -> append(request, it -> log.append(it, proofs::prove)))
             : repeat(request))
         .thenCompose(this::onceSafe);
   }
@@ -119,7 +136,7 @@ public final class CatalogServer {
   /** The first attempt's refusal may be in no log, and another copy may yet be on its way. */
   private CompletableFuture<Outcome> repeat(Request request) {
     Supplier<CompletableFuture<Outcome>> anew =
-        () -> logOnce(attempt(request, false), () -> log.append(clock.stamp(request)));
+        () -> logOnce(attempt(request, false), () -> append(request, log::append));
     CompletableFuture<Outcome> first = underWay.get(attempt(request, true));
     return first == null
         ? anew.get()
@@ -128,6 +145,17 @@ public final class CatalogServer {
                 outcome.refusal() == null
                     ? first
                     : scheduler.spawn(() -> Futures.join(anew.get())));
+  }
+
+  private CompletableFuture<Outcome> append(
+      Request request, Function<Entry, CompletableFuture<Outcome>> toLog) {
+    return toLog
+        .apply(clock.stamp(request))
+        .exceptionallyCompose(
+            failure ->
+                Decider.wasPostponed(failure)
+                    ? append(request, toLog)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private Attempt attempt(Request request, boolean isFirst) {
@@ -201,7 +229,7 @@ public final class CatalogServer {
 
   /** Followers hear of a commit later than the leader does, so they leave the feed to it. */
   private CompletableFuture<News> poll(Known known) {
-    return asLeader(known.clusterId(), () -> source.poll(known));
+    return asLeader(known.clusterId(), _ -> source.poll(known));
   }
 
   /** A run that a recovery has ended would take this log's indexes for those of its own. */
@@ -251,14 +279,19 @@ public final class CatalogServer {
    * Answers only if this member has led in one term throughout. As a follower it may apply an entry
    * before its leader has published that, and a probe would then miss what a client has been told.
    */
-  private <R> CompletableFuture<R> asLeader(UUID clusterId, Supplier<CompletableFuture<R>> answer) {
+  private <R> CompletableFuture<R> asLeader(
+      UUID clusterId, LongFunction<CompletableFuture<R>> answer) {
     requireCluster(clusterId);
     long term = log.term();
-    if (log.lead(term) == null) {
+    if (log.lead(term) == null || log.term() != term) {
       throw notLeading();
     }
+    LeaseBook leases = log.leases();
+    if (leases != null) {
+      leases.noteLeading(term);
+    }
     return answer
-        .get()
+        .apply(term)
         .thenApply(
             answered -> {
               if (log.term() != term) {
@@ -271,7 +304,7 @@ public final class CatalogServer {
   private <R> CompletableFuture<R> search(Known known, Supplier<R> answer) {
     return asLeader(
         known.clusterId(),
-        () -> {
+        _ -> {
           if (replica.state().index() < known.index()) {
             throw SqlState.NODE_UNREACHABLE.error(name + " is still catching up");
           }

@@ -65,6 +65,8 @@ public final class Decider {
   /** A definition is in its result twice: for the state, and for the history. */
   private static final int LARGEST_RESULT_BYTES = 7 << 20;
 
+  private static final String POSTPONED = "read leases had to end first; ask again";
+
   private record Waiting(
       Entry entry,
       @Nullable LongFunction<CompletableFuture<?>> proof,
@@ -94,6 +96,7 @@ public final class Decider {
   private final Replica replica;
   private final Log log;
   private final Scheduler scheduler;
+  private final LeaseBook leases;
 
   /** Held from reading the next index until an entry has it. */
   private final ReentrantLock appending = new ReentrantLock();
@@ -110,6 +113,11 @@ public final class Decider {
     this.replica = replica;
     this.log = log;
     this.scheduler = scheduler;
+    leases = new LeaseBook(replica, scheduler);
+  }
+
+  public LeaseBook leases() {
+    return leases;
   }
 
   /** Refuses an entry that is too large for the log. */
@@ -238,6 +246,10 @@ public final class Decider {
       return from.settled.thenCombine(waiting.proof.apply(from.term), (_, _) -> decided);
     }
 
+    CompletableFuture<?> obstacle = leases.obstacleTo(decision);
+    if (obstacle != null) {
+      return obstacle.thenCompose(_ -> CompletableFuture.failedFuture(postponed()));
+    }
     replica.foresee(decision);
     CompletableFuture<Outcome> logged;
     try {
@@ -263,6 +275,17 @@ public final class Decider {
               return outcome;
             });
     return answered.thenApply(Decider::unlessVoid);
+  }
+
+  /** The request was not logged, and its stamp has aged. */
+  private static IsochronException postponed() {
+    return SqlState.NODE_UNREACHABLE.error(POSTPONED);
+  }
+
+  /** Whether a request has only waited for leases to end, and may be appended again at once. */
+  static boolean wasPostponed(Throwable failure) {
+    return Futures.unwrap(failure) instanceof IsochronException error
+        && POSTPONED.equals(error.getMessage());
   }
 
   private Decision run(Entry entry, Ahead from) {

@@ -30,6 +30,10 @@ final class Publisher {
       return new RecentChanges(lastDelta, tables);
     }
 
+    long lastChangeOf(int table) {
+      return changedAt[Math.floorMod(table, Long.SIZE)];
+    }
+
     Published readingAlikeAt(long laterEntry, long laterState) {
       return new Published(laterEntry, laterState, readIndex, lastDelta, changedAt);
     }
@@ -95,7 +99,7 @@ final class Publisher {
 
   /** Every definition is recorded as an event. */
   @SuppressWarnings("ReferenceEquality")
-  private static boolean changesOnlyRows(CatalogState before, Step step) {
+  static boolean changesOnlyRows(CatalogState before, Step step) {
     CatalogState next = step.state();
     return step.events().isEmpty()
         && step.deltas().size() == 1

@@ -30,6 +30,11 @@ public interface ReplicatedLog {
     return append(entry);
   }
 
+  /** The read leases that its results wait for, or null if it grants none. */
+  default @Nullable LeaseBook leases() {
+    return null;
+  }
+
   /** At a leader, whether a member is known to have a committed entry on disk. Does not block. */
   boolean isOnDiskOf(String member, long index);
 

@@ -1,5 +1,6 @@
 package io.isochron.catalog.state;
 
+import io.isochron.core.bytes.Since;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,31 @@ public record Edits(
       @Nullable Age hotFor,
       @Nullable Age retainFor,
       boolean passesTags,
-      long truncatedTo) {}
+      long truncatedTo,
+      @Since(5) TableOptions options) {
+    public TableEdit(
+        Fate fate,
+        String name,
+        Table.@Nullable Columns columns,
+        List<String> copies,
+        List<Index> indexes,
+        @Nullable Age hotFor,
+        @Nullable Age retainFor,
+        boolean passesTags,
+        long truncatedTo) {
+      this(
+          fate,
+          name,
+          columns,
+          copies,
+          indexes,
+          hotFor,
+          retainFor,
+          passesTags,
+          truncatedTo,
+          TableOptions.NONE);
+    }
+  }
 
   public boolean makeDelta() {
     return delta != 0;

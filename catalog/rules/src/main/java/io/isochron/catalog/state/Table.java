@@ -44,7 +44,8 @@ public record Table(
     TableHistory history,
     List<Shard> shards,
     @Since(2) List<Index> indexes,
-    @Since(3) Origin origin) {
+    @Since(3) Origin origin,
+    @Since(5) TableOptions options) {
   /** A table with no index. */
   public Table(
       int id,
@@ -67,7 +68,8 @@ public record Table(
         history,
         shards,
         List.of(),
-        Origin.NONE);
+        Origin.NONE,
+        TableOptions.NONE);
   }
 
   /**
@@ -301,14 +303,14 @@ public record Table(
 
   public Table withIndexes(List<Index> changed) {
     return new Table(
-        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, history, shards, changed,
-        origin);
+        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, history, shards, changed, origin,
+        options);
   }
 
   public Table withHistory(TableHistory changed) {
     return new Table(
-        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, changed, shards, indexes,
-        origin);
+        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, changed, shards, indexes, origin,
+        options);
   }
 
   /**
@@ -323,7 +325,7 @@ public record Table(
     List<Integer> ids = columns.schema().columns().stream().map(Column::id).toList();
     List<Index> kept = indexes.stream().filter(it -> it.needsOnly(ids)).toList();
     return new Table(
-        id, name, all, copies, droppedAt, delta, lockedBy, history, shards, kept, origin);
+        id, name, all, copies, droppedAt, delta, lockedBy, history, shards, kept, origin, options);
   }
 
   /** As it would be had it been created with these columns, by their delta. */
@@ -340,15 +342,16 @@ public record Table(
         history,
         shards,
         indexes,
-        origin);
+        origin,
+        options);
   }
 
   /** As it would be had its columns not changed after a delta. It has no index. */
   public Table withColumnsUpTo(long delta) {
     List<Columns> known = schemas.subList(0, schemas.indexOf(columnsAt(delta)) + 1);
     return new Table(
-        id, name, known, copies, droppedAt, lastDelta, lockedBy, history, shards, List.of(),
-        origin);
+        id, name, known, copies, droppedAt, lastDelta, lockedBy, history, shards, List.of(), origin,
+        options);
   }
 
   /** Under another name from a delta on. */
@@ -356,7 +359,7 @@ public record Table(
     Origin before = createdAt() == delta ? origin : origin.leaving(name, delta);
     return new Table(
         id, changed, schemas, copies, droppedAt, lastDelta, lockedBy, history, shards, indexes,
-        before);
+        before, options);
   }
 
   /** As the next generation after another. One that the same delta made leaves nothing behind. */
@@ -373,33 +376,43 @@ public record Table(
         history,
         shards,
         indexes,
-        new Origin(predecessor, origin.formerNames()));
+        new Origin(predecessor, origin.formerNames()),
+        old.options);
+  }
+
+  public Table withOptions(TableOptions changed) {
+    return new Table(
+        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, history, shards, indexes, origin,
+        changed);
   }
 
   public Table withCopies(List<String> changed) {
     return new Table(
         id, name, schemas, changed, droppedAt, lastDelta, lockedBy, history, shards, indexes,
-        origin);
+        origin, options);
   }
 
   public Table withLock(long write) {
     return new Table(
-        id, name, schemas, copies, droppedAt, lastDelta, write, history, shards, indexes, origin);
+        id, name, schemas, copies, droppedAt, lastDelta, write, history, shards, indexes, origin,
+        options);
   }
 
   public Table withShards(List<Shard> changed) {
     return new Table(
         id, name, schemas, copies, droppedAt, lastDelta, lockedBy, history, changed, indexes,
-        origin);
+        origin, options);
   }
 
   public Table changedBy(long delta) {
     return new Table(
-        id, name, schemas, copies, droppedAt, delta, lockedBy, history, shards, indexes, origin);
+        id, name, schemas, copies, droppedAt, delta, lockedBy, history, shards, indexes, origin,
+        options);
   }
 
   public Table droppedBy(long delta) {
     return new Table(
-        id, name, schemas, copies, delta, delta, lockedBy, history, shards, List.of(), origin);
+        id, name, schemas, copies, delta, delta, lockedBy, history, shards, List.of(), origin,
+        options);
   }
 }

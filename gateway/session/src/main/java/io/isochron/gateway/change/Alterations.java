@@ -360,6 +360,9 @@ public final class Alterations {
     named.remove(Definitions.FILLFACTOR_OPTION);
     boolean anyPolicy = named.removeAll(HistoryStatements.POLICIES);
     List<Command.Definition> commands = new ArrayList<>();
+    if (named.removeAll(List.of(ReadLeaseOption.NAME))) {
+      commands.add(ReadLeaseOption.set(table, set.get(ReadLeaseOption.NAME)));
+    }
     if (!named.isEmpty()) {
       List<String> engines = Definitions.engines(session.cluster(), set);
       commands.add(new Command.SetEngines(table.id(), engines));

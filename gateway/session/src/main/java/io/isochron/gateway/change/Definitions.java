@@ -95,6 +95,10 @@ public final class Definitions {
       return new Result.Completed(tag);
     }
     HeldTable held = new HeldTable(session, name);
+    String lease = statement.options().get(ReadLeaseOption.NAME);
+    if (lease != null) {
+      submit(session, ReadLeaseOption.set(held.table(), lease));
+    }
     // A default may name the sequence of any serial column.
     computed.entrySet().stream()
         .sorted(
@@ -253,11 +257,12 @@ public final class Definitions {
           && !option.equals(SHARDS_OPTION)
           && !option.equals(SHARD_BY_OPTION)
           && !option.equals(FILLFACTOR_OPTION)
+          && !option.equals(ReadLeaseOption.NAME)
           && !HistoryStatements.POLICIES.contains(option)) {
         throw SqlState.INVALID_PARAMETER.error(
             "unrecognized parameter \""
                 + option
-                + "\"; a table takes \"engines\", \"shards\", \"shard_by\", \"hot_history\", \"retain_history\" and \"keep_between_tags\"");
+                + "\"; a table takes \"engines\", \"shards\", \"shard_by\", \"read_lease\", \"hot_history\", \"retain_history\" and \"keep_between_tags\"");
       }
     }
   }

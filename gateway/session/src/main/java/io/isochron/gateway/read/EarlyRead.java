@@ -57,6 +57,9 @@ abstract class EarlyRead<T> {
   /** The last change to any shard that it reads. */
   abstract long lastChange(Table table);
 
+  /** Whether it calls {@code read_delta()}, which a lease on one table does not keep the latest. */
+  abstract boolean showsDelta();
+
   /** Nothing, if the general path must answer. */
   final CompletableFuture<Optional<Found<T>>> run() {
     if (session.advisoryLocks().holdsAny()) {
@@ -70,6 +73,10 @@ abstract class EarlyRead<T> {
     CatalogState atHand = namedDelta.isEmpty() ? session.readFloor().unproven(settings) : null;
     if (atHand == null && !hasOpenWrite()) {
       atHand = session.cluster().catalog().freshNow();
+    }
+    if (atHand == null && namedDelta.isEmpty() && !showsDelta()) {
+      CatalogState leased = session.readFloor().leased(planned.id(), settings);
+      atHand = leased != null && session.syncsNext() ? leased : null;
     }
     CompletableFuture<Optional<Found<T>>> found = atHand == null ? guessAndProve() : at(atHand);
     return found.isDone() ? found : session.cancellation().race(found);

@@ -83,6 +83,11 @@ public final class KeyLookup extends EarlyRead<StoredRow> {
   }
 
   @Override
+  boolean showsDelta() {
+    return read.outputs().contains(PointRead.Delta.READ_DELTA);
+  }
+
+  @Override
   long lastChange(Table table) {
     return table.shards().get(table.sharding().of(key)).lastChange();
   }

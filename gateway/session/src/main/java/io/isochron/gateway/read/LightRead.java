@@ -24,6 +24,7 @@ import java.util.function.ToIntFunction;
 /** One run of a {@link LightQuery} on the event loop: its rows are fetched, and then it runs. */
 final class LightRead extends EarlyRead<Optional<List<KeyedRow>>> {
   private final FewRows wanted;
+  private final boolean showsDelta;
 
   private LightRead(
       SessionState session, TableName name, LightQuery query, LightQuery.Input input) {
@@ -34,6 +35,7 @@ final class LightRead extends EarlyRead<Optional<List<KeyedRow>>> {
         query.table(),
         arguments.length == 0 ? OptionalLong.empty() : OptionalLong.of(arguments[0]));
     wanted = input.rows();
+    showsDelta = query.callsSession();
   }
 
   /** Answers a plan that may no longer hold, or passes it to {@code general}. */
@@ -123,6 +125,11 @@ final class LightRead extends EarlyRead<Optional<List<KeyedRow>>> {
   private static FewRowsRead way(SessionState session, Table table, FewRows wanted) {
     return new FewRowsRead(
         session.cluster().reads(), table, wanted, session.settings().readOptions());
+  }
+
+  @Override
+  boolean showsDelta() {
+    return showsDelta;
   }
 
   @Override

@@ -32,11 +32,13 @@ import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.settings.SettingValues;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.gateway.traffic.Traffic;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.pgwire.ResultColumn;
 import io.isochron.sql.Tables;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -94,7 +96,7 @@ enum SysView {
       TEXT,
       INTEGER),
   TABLES(
-      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files shard_by created_delta cold_periods keep_between_tags shards",
+      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files shard_by created_delta cold_periods keep_between_tags shards read_lease",
       TEXT,
       TEXT,
       BIGINT,
@@ -111,7 +113,8 @@ enum SysView {
       BIGINT,
       BIGINT,
       BOOLEAN,
-      INTEGER),
+      INTEGER,
+      TEXT),
   COLD_FILES(
       "table_name table_id file shard after_delta through_delta row_count bytes damaged",
       TEXT,
@@ -438,6 +441,7 @@ enum SysView {
   private static List<@Nullable Object> row(LogicalTable whole) {
     Table table = whole.latest();
     TableHistory history = table.history();
+    Duration lease = table.options().readLease();
     return Cells.row(
         table.name(),
         EngineList.print(table.copies()),
@@ -455,7 +459,8 @@ enum SysView {
         whole.createdAt(),
         total(whole, it -> it.snapshots().size()),
         !history.passesTags(),
-        table.shardCount());
+        table.shardCount(),
+        lease == null ? null : SettingValues.span(lease.toMillis() + "ms"));
   }
 
   private static long total(LogicalTable table, ToLongFunction<TableHistory> measure) {

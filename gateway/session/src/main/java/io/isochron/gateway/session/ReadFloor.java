@@ -49,17 +49,29 @@ public final class ReadFloor {
    * shows that a session still has its advisory locks.
    */
   public @Nullable CatalogState unproven(Settings settings) {
-    if (!settings.isMonotonic()
-        || !hasProof
-        || settings.delta() != null
-        || settings.write() != null
-        || session.transaction().holdsWrite()
-        || session.advisoryLocks().holdsAny()
-        || !catalog.hasHeardWithin(MOST_SILENCE)) {
-      return null;
-    }
-    CatalogState known = catalog.state();
-    return known.lastDelta() >= Math.max(highest, settings.minDelta()) ? known : null;
+    return settings.isMonotonic() && catalog.hasHeardWithin(MOST_SILENCE)
+        ? ifHighEnough(catalog.state(), settings)
+        : null;
+  }
+
+  /**
+   * The same under a lease on one table, in either mode. The state may lack commits to other
+   * tables, so no later statement may read at its delta.
+   */
+  public @Nullable CatalogState leased(int table, Settings settings) {
+    CatalogState state = session.transaction().isExplicit() ? null : catalog.leased(table);
+    return state == null || session.fixedDelta() != null ? null : ifHighEnough(state, settings);
+  }
+
+  private @Nullable CatalogState ifHighEnough(CatalogState state, Settings settings) {
+    return hasProof
+            && settings.delta() == null
+            && settings.write() == null
+            && !session.transaction().holdsWrite()
+            && !session.advisoryLocks().holdsAny()
+            && state.lastDelta() >= Math.max(highest, settings.minDelta())
+        ? state
+        : null;
   }
 
   /** Whether {@link #awaitMinDelta} would return at once. */

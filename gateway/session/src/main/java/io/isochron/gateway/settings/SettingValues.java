@@ -13,7 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads the values of settings, and gives each its one way of being shown. */
-final class SettingValues {
+public final class SettingValues {
   private static final int MAX_TEXT_CHARACTERS = 1000;
   private static final Pattern SPAN =
       Pattern.compile("\\s*(\\d{1,12}(?:\\.\\d{1,9})?)\\s*([a-z]*)\\s*");
@@ -92,14 +92,14 @@ final class SettingValues {
     };
   }
 
-  static String span(String value) {
+  public static String span(String value) {
     long millis = parseSpan(value).toMillis();
     Unit unit = UNITS.stream().filter(it -> millis % it.millis == 0).findFirst().orElseThrow();
     return millis == 0 ? "0" : millis / unit.millis + unit.name;
   }
 
   /** A number of milliseconds, or of the unit that follows it. */
-  static Duration parseSpan(String value) {
+  public static Duration parseSpan(String value) {
     Matcher span = SPAN.matcher(value);
     if (span.matches()) {
       String name = span.group(2).isEmpty() ? "ms" : span.group(2);

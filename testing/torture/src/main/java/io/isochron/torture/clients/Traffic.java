@@ -73,6 +73,14 @@ public final class Traffic implements AutoCloseable {
     return traffic;
   }
 
+  /** Writers, and the clients of a counter under a read lease. */
+  public static Traffic leases(Trial trial, SplittableRandom random, LeasedCounter counter) {
+    Traffic traffic = new Traffic();
+    IntStream.range(0, 2).forEach(i -> traffic.start(new Writer(trial, random.split(), i)));
+    counter.clients(trial, random).forEach(traffic::start);
+    return traffic;
+  }
+
   /** Readers, and for each table a writer that never rests. */
   public static Traffic flood(Trial trial, SplittableRandom random) {
     Traffic traffic = readers(trial, random);

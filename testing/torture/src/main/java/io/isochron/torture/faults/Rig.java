@@ -79,6 +79,11 @@ public final class Rig implements AutoCloseable {
     ConfigFile.in(cluster.folder()).write(change.apply(cluster.config()));
   }
 
+  /** The nodes that start from now on read no beacon and no copy in place. */
+  public void shareNoMemory() {
+    cluster.useJvmOptions(List.of("-Disochron.sharingNodes=none"));
+  }
+
   public void up() {
     cluster.up();
   }

@@ -57,6 +57,7 @@ public final class LocalCluster {
   private final Path folder;
   private final ConfigFile file;
   private volatile Consumer<String> listener = _ -> {};
+  private volatile List<String> jvmOptions = List.of();
 
   private LocalCluster(Path folder) {
     try {
@@ -393,6 +394,11 @@ public final class LocalCluster {
     }
   }
 
+  /** Further options for the nodes that this object starts from now on. */
+  public void useJvmOptions(List<String> options) {
+    jvmOptions = List.copyOf(options);
+  }
+
   /** Starts a node unless it is running, and returns at once. */
   public void start(String node) {
     start(List.of(node));
@@ -405,7 +411,8 @@ public final class LocalCluster {
       for (String node : nodes) {
         Sizing size = Sizing.of(config, config.node(node));
         if (process(node).process().isEmpty()) {
-          process(node).start(size);
+          process(node)
+              .startNode(Stream.concat(size.jvmOptions().stream(), jvmOptions.stream()).toList());
         }
       }
     }

@@ -78,9 +78,13 @@ record NodeProcess(Path cluster, String name) {
 
   /** Starts a process that outlives this one, and holds none of its streams. */
   void start(Sizing size) {
+    startNode(size.jvmOptions());
+  }
+
+  void startNode(List<String> jvmOptions) {
     String config = ConfigFile.in(cluster).path().toString();
     start(
-        size.jvmOptions(),
+        jvmOptions,
         List.of("node", "--name", name, "--config", config, "--data", data().toString()));
   }
 
