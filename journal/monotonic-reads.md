@@ -15,7 +15,7 @@ Messages to and from the catalog for a read that shares its probe with no other.
 | A lease for each table | 0 | Yes: a frozen machine breaks it | By a round to the gateways, or a whole lease |
 | **Read at the gateway's state, above the connection's floor** | **0** | No | No |
 
-Leases were not built. They keep the stronger promise, but only while clocks behave.
+[Leases](read-leases.md) came later. They keep the stronger promise, but only while clocks behave.
 
 ## The choice
 
