@@ -19,6 +19,10 @@
       <artifactId>isochron-node-api</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-pg-values</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>

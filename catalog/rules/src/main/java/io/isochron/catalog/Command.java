@@ -18,6 +18,7 @@ import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Suspect;
+import io.isochron.catalog.state.TagSeal;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.catalog.state.WriteBasis;
@@ -430,10 +431,15 @@ public sealed interface Command {
   record SetEngines(int table, List<String> engines) implements Definition {}
 
   /** Tags a delta of some tables, or of all that it had if none is named. */
-  record CreateTag(String name, long delta, List<Integer> tables, String user)
+  record CreateTag(
+      String name, long delta, List<Integer> tables, String user, @Since(5) @Nullable TagSeal seal)
       implements Definition {
     /** In a {@link Define}, the delta that the write will commit as. */
     public static final long OWN_DELTA = -1;
+
+    public CreateTag(String name, long delta, List<Integer> tables, String user) {
+      this(name, delta, tables, user, null);
+    }
   }
 
   record DropTag(String name) implements Definition {}

@@ -30,6 +30,7 @@ import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.read.Queries;
+import io.isochron.gateway.read.Receipts;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.session.OwnDefinitions;
 import io.isochron.gateway.session.SessionState;
@@ -136,6 +137,7 @@ final class Dispatch {
                       planning.plan(copy.query(), snapshot.forQuery()),
                       CopyOptions.of(copy.options())));
       case Statement.CheckTable check -> blocking(() -> queries.check(check));
+      case Statement.VerifyTag verify -> blocking(() -> Receipts.verify(session, verify));
       case Statement.Change change when !inBlock -> {
         LoneChange lone =
             new LoneChange(session, change, parameters, it -> planning.plan(change, it));

@@ -19,6 +19,7 @@ import io.isochron.gateway.read.KeyLookup;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.read.Queries;
+import io.isochron.gateway.read.Receipts;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Prepared;
@@ -107,6 +108,7 @@ final class PreparedSql implements Prepared {
               requireNonNull(plan).columns().isEmpty() ? null : plan.columns();
           case Statement.Explain _ -> Queries.EXPLAIN_COLUMNS;
           case Statement.CheckTable _ -> Queries.CHECK_COLUMNS;
+          case Statement.VerifyTag _ -> Receipts.COLUMNS;
           case Statement.PeekConsumer _ -> Peek.COLUMNS;
           case Statement.Fetch fetch when fetch.gives() ->
               session.cursorsWith(fetch.cursor()).columns(fetch.cursor());

@@ -99,7 +99,7 @@ final class StatementsTest {
     assertThat(parse("check table t as of delta 7"))
         .isEqualTo(new Statement.CheckTable(T, new Operand.Literal("7")));
     assertThat(parse("create tag q4 as of delta 7 for table t"))
-        .isEqualTo(new Statement.CreateTag("q4", 7L, List.of(T)));
+        .isEqualTo(new Statement.CreateTag("q4", 7L, List.of(T), false));
     assertThat(parse("restore table t to delta 7"))
         .isEqualTo(new Statement.Restore(T, new Operand.Literal("7")));
     assertThat(parse("restore table t to tag q4"))

@@ -10,12 +10,14 @@ import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.cold.ColdReader;
 import io.isochron.cold.Listings;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.cold.store.FolderStore;
 import io.isochron.cold.store.S3Store;
 import io.isochron.config.ColdConfig;
 import io.isochron.config.TextFiles;
+import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Codec;
@@ -25,6 +27,7 @@ import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
+import io.isochron.engine.Scan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -68,6 +71,8 @@ public final class BackupLocation {
   private static final Pattern OF_A_RUN =
       Pattern.compile(
           "t\\d+_\\w+\\.(parquet|list).*|(deltas|events)-\\d+(_\\p{XDigit}{8})?(\\.part)?|(start|receipts|proposal).*\\.part");
+
+  private static final int READ_AHEAD_BYTES = 256 << 10;
 
   /** How long a bucket may be away. */
   private static final Duration OUTAGE = Duration.ofMinutes(5);
@@ -402,6 +407,15 @@ public final class BackupLocation {
 
   List<ColdFile> filesIn(ColdListing listing) {
     return Listings.decode(read(listing.asFile()));
+  }
+
+  /** At least the versions that a scan wants, from one shard's files of one range. */
+  BatchCursor scan(List<ColdFile> files, Scan scan) {
+    List<ColdFile> stored = files.stream().map(it -> it.copiedTo(prefix + it.name())).toList();
+    BatchCursor versions =
+        new ColdReader(store).scan(stored, scan, READ_AHEAD_BYTES, it -> it, _ -> {});
+    BatchCursor explained = () -> use(() -> Optional.ofNullable(versions.next())).orElse(null);
+    return explained.onClose(versions::close);
   }
 
   byte[] read(ColdFile file) {

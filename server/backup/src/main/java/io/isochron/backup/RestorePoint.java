@@ -177,6 +177,14 @@ public final class RestorePoint {
     }
   }
 
+  Chain chain() {
+    return chain;
+  }
+
+  List<IncrementFile> way() {
+    return way;
+  }
+
   public int increments() {
     return way.size();
   }

@@ -15,9 +15,6 @@ import java.util.stream.Stream;
 
 /** The sequences that a restore, a recovery or a failover has left in doubt. */
 public final class StoppedSequences {
-  private static final String WARNING =
-      "sequence \"%s\" is too narrow to skip the numbers that may have been lost, and gives none until you %s";
-
   private StoppedSequences() {}
 
   /** Moves counters of a cluster that still follows another, and so gives out no number yet. */
@@ -49,7 +46,10 @@ public final class StoppedSequences {
             .map(Sequence::name)
             .sorted();
     return Stream.concat(all.inDoubt().stream(), ended)
-        .map(it -> WARNING.formatted(it, LostNumbers.wayOn(state.access(), it)))
+        .map(
+            it ->
+                "sequence \"%s\" is too narrow to skip the numbers that may have been lost, and gives none until you %s"
+                    .formatted(it, LostNumbers.wayOn(state.access(), it)))
         .toList();
   }
 }

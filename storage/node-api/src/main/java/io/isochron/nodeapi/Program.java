@@ -2,6 +2,7 @@ package io.isochron.nodeapi;
 
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.Thinning;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Schema;
 import java.util.List;
@@ -17,7 +18,7 @@ public sealed interface Program {
   /** Which of the scan's deltas must still be stored, where tags keep only some. */
   default Needs needs() {
     return switch (this) {
-      case Fragment _ -> Needs.ENDS;
+      case Fragment _, Sum _ -> Needs.ENDS;
       case Digest _, Versions _ -> Needs.EVERY_DELTA;
       case Cut _, Weigh _, Export _, Confirm _ -> Needs.WHAT_IS_LEFT;
     };
@@ -89,6 +90,10 @@ public sealed interface Program {
    * @param standsIn whether the node keeps no copy, and is to fetch the versions from one
    */
   record Confirm(Files files, @Nullable Thinning thinning, boolean standsIn) implements Program {}
+
+  /** Sends one page that is equal on any two copies that give equal rows, in whatever order. */
+  @Since(5)
+  record Sum(List<Backfill> backfills) implements Program {}
 
   /** One shard's cold files, in their order. */
   record Files(List<ColdFile> files) {}

@@ -50,14 +50,20 @@ final class SideBySide {
     }
   }
 
-  /** The frozen rules have no event for a failed login, and another for a change of shards. */
+  /**
+   * The frozen rules have no event for a failed login, no seals, and another event for a change of
+   * shards.
+   */
   private static boolean hasNewWords(CatalogState before, Request request) {
     return request instanceof Request.Submit submit
         && switch (submit.command()) {
           case Command.Tick tick -> !tick.failedLogins().isEmpty();
           case Command.SetPolicies set -> set.readLease() != null;
           case Command.Define define ->
-              define.parts().stream().anyMatch(it -> changesShards(before, it.command()));
+              define.parts().stream()
+                  .anyMatch(it -> changesShards(before, it.command()) || seals(it));
+          case Command.As as -> seals(as);
+          case Command.Together together -> together.parts().stream().anyMatch(SideBySide::seals);
           default -> false;
         };
   }
@@ -71,6 +77,10 @@ final class SideBySide {
                 .flatMap(branch -> branch.edits().tables().values().stream())
                 .map(Edits.TableEdit::options))
         .anyMatch(options -> !options.equals(TableOptions.NONE));
+  }
+
+  private static boolean seals(Command.As as) {
+    return as.command() instanceof Command.CreateTag tag && tag.seal() != null;
   }
 
   private static boolean changesShards(CatalogState before, Command command) {

@@ -45,7 +45,7 @@ class ArchitectureTest {
     "cold, core pgvalues catalog engine",
     "nodeapi, core rpc catalog engine",
     "host, core rpc catalog engine cold nodeapi",
-    "coordinator, core rpc catalog engine nodeapi",
+    "coordinator, core pgvalues rpc catalog engine nodeapi",
     "executor, core pgvalues engine",
     "sql, core pgvalues engine executor",
     "pgwire, core pgvalues rpc",

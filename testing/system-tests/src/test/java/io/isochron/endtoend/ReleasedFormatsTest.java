@@ -57,6 +57,7 @@ class ReleasedFormatsTest {
       checkThatItsBackupGoesOn(cluster, format);
       checkThatAStringWhichNothingHoldsIsRefused(cluster);
       checkThatItIsUpgradedOnlyNow(cluster, format);
+      checkThatItsOldDeltasCanBeSealed(cluster);
       cluster.down();
       isochron(cluster, "cluster", "up");
       // The answers at the last recorded delta are of the present, which has changed.
@@ -103,10 +104,26 @@ class ReleasedFormatsTest {
   private static void checkThatAStringWhichNothingHoldsIsRefused(LocalCluster cluster)
       throws SQLException {
     try (Client client = new Client(cluster.connection().connect(0))) {
+      client.refusal("0A000", "CREATE TAG too_early SEALED");
       client.refusal("0A000", "CREATE TABLE named (d TEXT DEFAULT 'shipments'::regclass)");
       client.run(
           "CREATE SEQUENCE drawn",
           "CREATE TABLE named (d INT DEFAULT nextval('drawn'::regclass)) WITH (shards = 1)");
+    }
+  }
+
+  private void checkThatItsOldDeltasCanBeSealed(LocalCluster cluster) throws Exception {
+    try (Client client = new Client(cluster.connection().connect(0))) {
+      client.run("CREATE TAG upgraded SEALED");
+      String receipt =
+          client.rows("SELECT digest FROM sys.tags WHERE name = 'upgraded'").getFirst();
+      long oldest =
+          client.number("SELECT oldest_delta FROM sys.tables WHERE table_name = 'shipments'");
+      assertThat(client.rows("VERIFY TAG upgraded DIGEST '%s'".formatted(receipt)))
+          .anyMatch(it -> it.startsWith("shipments," + oldest + ","));
+      isochron(cluster, "backup", "--to", backup(), "--incremental");
+      Run.alone(folder, "verify", "--from", backup(), "--tag", "upgraded", "--digest", receipt)
+          .succeeded();
     }
   }
 

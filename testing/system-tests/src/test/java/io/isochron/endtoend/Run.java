@@ -15,7 +15,14 @@ record Run(int exit, String output) {
     return within(List.of(), folder, dir, arguments);
   }
 
-  /** The same, as the arguments of another program. */
+  /** Runs one that takes no cluster. */
+  static Run alone(Path folder, String... arguments) throws Exception {
+    ProcessBuilder builder = builder(folder, ".", arguments);
+    List<String> command = builder.command();
+    return of(builder.command(command.subList(0, command.indexOf("--dir"))));
+  }
+
+  /** As {@link #of}, as the arguments of another program. */
   static Run within(List<String> program, Path folder, String dir, String... arguments)
       throws Exception {
     ProcessBuilder builder = builder(folder, dir, arguments);

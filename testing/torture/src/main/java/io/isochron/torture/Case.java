@@ -29,6 +29,7 @@ enum Case {
   SLOW_DISK(0, AilingMachines::slowDisks),
   MIGRATIONS(0, RandomFaults::migrations),
   RESHAPING(0, RandomFaults::reshaping),
+  RECEIPTS(0, RandomFaults::receipts),
   BATCHES(0, RandomFaults::batches),
   LEASES(0, RandomFaults::leases),
   CATALOG_LOST(0, CatalogLoss::play),

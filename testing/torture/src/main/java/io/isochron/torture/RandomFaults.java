@@ -4,6 +4,7 @@ import io.isochron.client.ConnectionSettings;
 import io.isochron.testkit.batching.Batcher;
 import io.isochron.testkit.reshaping.Link;
 import io.isochron.testkit.reshaping.Logbook;
+import io.isochron.testkit.reshaping.Notary;
 import io.isochron.torture.clients.Broken;
 import io.isochron.torture.clients.Connections;
 import io.isochron.torture.clients.JdbcLink;
@@ -22,6 +23,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -56,6 +58,25 @@ final class RandomFaults {
         Map.of());
     insist(run, rig, book::audit);
     run.note(book.commits() + " transactions gave the model's tables");
+  }
+
+  static void receipts(Run run) throws IOException, SQLException {
+    Rig rig = run.start(run.options.nodes, true);
+    List<Notary> notaries = new CopyOnWriteArrayList<>();
+    strike(
+        run,
+        rig,
+        (trial, random) -> {
+          Traffic traffic = Traffic.sealing(trial, random, notaries);
+          rig.patience()
+              .until(
+                  "tags have been sealed",
+                  () -> notaries.stream().allMatch(it -> it.receipts() > 0));
+          return traffic;
+        },
+        Map.of());
+    notaries.forEach(notary -> insist(run, rig, notary::audit));
+    run.note(notaries.stream().mapToInt(Notary::receipts).sum() + " receipts were verified");
   }
 
   static void batches(Run run) throws IOException, SQLException {

@@ -19,6 +19,11 @@ class RandomFaultsTest extends TortureRuns {
   }
 
   @Test
+  void everyReceiptStaysAndVerifies() {
+    assertPasses("--case=receipts", "--seconds=15", "--faults=KILL,KILL_LEADER");
+  }
+
+  @Test
   void eachRunOfABatchGivesItsOwnCountAndItsTransactionIsSavedWholeOrNotAtAll() {
     assertPasses("--case=batches", "--seconds=15", "--faults=KILL,KILL_LEADER");
   }

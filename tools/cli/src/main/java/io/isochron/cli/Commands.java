@@ -29,6 +29,7 @@ final class Commands {
           "ingest",
           "backup",
           "restore",
+          "verify",
           "standby",
           "sql",
           "status");
@@ -89,6 +90,7 @@ final class Commands {
       case "ingest" -> new IngestCommand();
       case "backup" -> new BackupCommand();
       case "restore" -> new RestoreCommand();
+      case "verify" -> new VerifyCommand();
       case "standby" -> new StandbyCommand();
       case "sql" -> new SqlCommand();
       case "status" -> new StatusCommand();

@@ -211,9 +211,10 @@ final class AuditEvents {
   }
 
   private static String words(Tag tag, CatalogState state) {
+    String sealed = tag.seal() == null ? "" : ", sealed as " + tag.seal().receipt().hex() + ",";
     return tag.tables().stream()
         .map(id -> table(state, id))
-        .collect(Collectors.joining(", ", "delta " + tag.delta() + " of ", ""));
+        .collect(Collectors.joining(", ", "delta " + tag.delta() + sealed + " of ", ""));
   }
 
   private static String account(

@@ -194,6 +194,10 @@ final class Draft {
 
   /** A table that has not been purged. */
   Table table(int id) {
+    return table(tables, id);
+  }
+
+  static Table table(Map<Integer, Table> tables, int id) {
     Table table = tables.get(id);
     if (table == null) {
       throw SqlState.UNDEFINED_TABLE.error(

@@ -64,10 +64,8 @@ final class Permits {
       case Command.SetPolicies set -> rights.require(Right.OWNER, draft.table(set.table()));
       case Command.RaiseFloor raise -> rights.require(Right.OWNER, draft.table(raise.table()));
       case Command.CreateTag create -> {
-        if (create.tables().isEmpty()) {
-          rights.requireSuperuser("tag all tables; name your own with FOR TABLE");
-        }
-        create.tables().forEach(id -> rights.require(Right.OWNER, draft.table(id)));
+        create.tables().forEach(draft::table);
+        requireForTag(rights, create);
       }
       case Command.DropTag drop -> {
         Tag tag = draft.before.tag(drop.name());
@@ -156,5 +154,12 @@ final class Permits {
             .noneMatch(tag -> owns(draft, rights, tag.user(), tag.createdAt()))) {
       rights.require(Right.OWNER, Securable.view(view.id()));
     }
+  }
+
+  static void requireForTag(Rights rights, Command.CreateTag create) {
+    if (create.tables().isEmpty()) {
+      rights.requireSuperuser("tag all tables; name your own with FOR TABLE");
+    }
+    create.tables().forEach(id -> rights.require(Right.OWNER, Securable.table(id)));
   }
 }

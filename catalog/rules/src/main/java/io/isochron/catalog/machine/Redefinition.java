@@ -12,6 +12,7 @@ import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.Tag;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
@@ -79,11 +80,36 @@ public record Redefinition(
         edits.tables().keySet().stream()
             .filter(id -> keepsEngines(before, after.tables().get(id)))
             .toList();
-    ByteSink out = new ByteSink().inFormat(after.formatVersion());
+    // It is stored for ever, and an erasure must be able to forget a salt.
+    return new Redefinition(
+            edits, created, counters, after.sequences().lastId(), former, keptEngines)
+        .withSalts(Map.of())
+        .stored(after.formatVersion());
+  }
+
+  /** A stored form, with the salts that these tags have now. */
+  public static byte[] withSalts(byte[] stored, Map<String, Tag> current) {
+    if (stored.length == 0 || current.values().stream().allMatch(tag -> tag.seal() == null)) {
+      return stored;
+    }
+    Redefinition change = ofStored(stored);
+    return Seals.haveSalts(change.edits) ? change.withSalts(current).stored(stored[0]) : stored;
+  }
+
+  public Redefinition withSalts(Map<String, Tag> current) {
+    return new Redefinition(
+        Seals.withSalts(edits, current),
+        created,
+        counters,
+        lastSequenceId,
+        formerCounters,
+        keptEngines);
+  }
+
+  public byte[] stored(int format) {
+    ByteSink out = new ByteSink().inFormat(format);
     out.writeByte(out.format());
-    CODEC.write(
-        new Redefinition(edits, created, counters, after.sequences().lastId(), former, keptEngines),
-        out);
+    CODEC.write(this, out);
     return out.toArray();
   }
 

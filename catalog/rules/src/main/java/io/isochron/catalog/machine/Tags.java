@@ -18,34 +18,53 @@ final class Tags {
   private Tags() {}
 
   static void create(Draft draft, Command.CreateTag create) {
-    if (draft.tags.containsKey(create.name())) {
+    long delta = create.delta();
+    List<Table> tables = tablesOf(draft.before, create);
+    if (create.seal() != null) {
+      Seals.requireFitting(create.seal(), tables);
+    }
+    List<Integer> ids = tables.stream().map(Table::id).toList();
+    draft.tags =
+        draft.tags.plus(
+            create.name(),
+            new Tag(create.name(), delta, ids, create.user(), draft.stamp, create.seal()));
+  }
+
+  /** Those that a new tag would keep, unless it must be refused. */
+  static List<Table> tablesOf(CatalogState state, Command.CreateTag create) {
+    if (state.tags().containsKey(create.name())) {
       throw SqlState.DUPLICATE_OBJECT.error("tag \"%s\" already exists".formatted(create.name()));
     }
-    if (draft.tags.size() >= MOST_TAGS) {
+    if (state.tags().size() >= MOST_TAGS) {
       throw SqlState.LIMIT_EXCEEDED.error("there are " + MOST_TAGS + " tags; drop some first");
     }
     long delta = create.delta();
-    draft.before.requireCommitted(delta);
+    state.requireCommitted(delta);
     List<Table> tables =
         create.tables().isEmpty()
-            ? draft.tables.values().stream()
+            ? state.tables().values().stream()
                 .filter(table -> table.existsAt(delta) && !Namespace.isTemporary(table.name()))
                 .toList()
-            : create.tables().stream().distinct().map(draft::table).toList();
+            : create.tables().stream()
+                .distinct()
+                .map(id -> Draft.table(state.tables(), id))
+                .toList();
     tables.forEach(table -> table.requireRetained(delta));
     // A backup, whose tags have no user, holds every table.
     if (!create.user().isEmpty()
         && tables.stream().map(Table::name).anyMatch(Namespace::isTemporary)) {
       throw SqlState.NOT_SUPPORTED.error("a temporary table cannot be tagged");
     }
-    List<Integer> ids = tables.stream().map(Table::id).toList();
-    draft.tags =
-        draft.tags.plus(
-            create.name(), new Tag(create.name(), delta, ids, create.user(), draft.stamp));
+    return tables;
   }
 
   static void drop(Draft draft, Command.DropTag drop) {
-    draft.tags = draft.tags.minus(draft.before.tag(drop.name()).name());
+    Tag tag = draft.before.tag(drop.name());
+    if (tag.seal() != null) {
+      throw SqlState.NOT_PERMITTED.error(
+          "tag \"%s\" is sealed, and nobody can drop or move it".formatted(tag.name()));
+    }
+    draft.tags = draft.tags.minus(tag.name());
     Retention.dropUntagged(draft);
   }
 
@@ -59,7 +78,8 @@ final class Tags {
       if (left.size() < tag.tables().size()) {
         draft.tags =
             draft.tags.plus(
-                tag.name(), new Tag(tag.name(), tag.delta(), left, tag.user(), tag.createdAt()));
+                tag.name(),
+                new Tag(tag.name(), tag.delta(), left, tag.user(), tag.createdAt(), tag.seal()));
       }
     }
   }
@@ -73,9 +93,14 @@ final class Tags {
     Optional<Tag> oldest = state.oldestTag(table.id());
     if (oldest.isPresent() && oldest.get().delta() < floor) {
       throw SqlState.DEPENDED_ON.error(
-          "tag \"%s\" keeps delta %d of \"%s\" readable; drop the tag first"
+          "tag \"%s\" keeps delta %d of \"%s\" readable; %s"
               .formatted(
-                  oldest.get().name(), oldest.get().delta(), LogicalTable.of(state, table).name()));
+                  oldest.get().name(),
+                  oldest.get().delta(),
+                  LogicalTable.of(state, table).name(),
+                  oldest.get().seal() == null
+                      ? "drop the tag first"
+                      : "it is sealed, and stays for ever"));
     }
   }
 }

@@ -56,7 +56,7 @@ final class Users {
   /** Leaves nothing that a later user of the same name would inherit. */
   private static void drop(Draft draft, String name) {
     for (Tag tag : draft.tags.values()) {
-      if (tag.user().equals(name)) {
+      if (tag.user().equals(name) && tag.seal() == null) {
         throw stillOwns(name, "tag", tag.name(), "drop it");
       }
     }

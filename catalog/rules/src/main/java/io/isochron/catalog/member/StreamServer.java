@@ -164,6 +164,8 @@ final class StreamServer {
         own.isEmpty()
             ? Bytes.EMPTY
             : Redefinition.compress(
-                history.definitionsOf(own.getFirst().number()), state.formatVersion()));
+                Redefinition.withSalts(
+                    history.definitionsOf(own.getFirst().number()), state.tags()),
+                state.formatVersion()));
   }
 }

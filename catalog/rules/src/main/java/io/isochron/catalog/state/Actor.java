@@ -1,6 +1,8 @@
 package io.isochron.catalog.state;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,13 @@ public record Actor(String login, @Nullable String address, @Nullable String app
         .limit(MOST_CHARACTERS)
         .forEach(it -> kept.appendCodePoint(Character.isISOControl(it) ? '?' : it));
     return kept.toString();
+  }
+
+  /** One part of some actors, as it is shown. Receipts hash it, so it must never change. */
+  public static @Nullable String listed(
+      List<Actor> actors, Function<Actor, @Nullable String> part) {
+    List<String> all = actors.stream().map(part).filter(Objects::nonNull).distinct().toList();
+    return all.isEmpty() ? null : String.join(",", all);
   }
 
   /** Those of a write, once this one has worked on it too. */

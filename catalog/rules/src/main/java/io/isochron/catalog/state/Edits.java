@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param delta 0 if committing them takes no delta. Otherwise the number that stands for the
  *     write's own delta in their columns and tags, until the commit gives the real one.
+ * @param salts those of the sealed tags that an erasure has changed
  */
 public record Edits(
     long delta,
@@ -29,7 +30,70 @@ public record Edits(
     List<Securable> droppedComments,
     Map<Securable, Grants> grants,
     List<Securable> droppedGrants,
-    Map<String, Namespace> schemas) {
+    Map<String, Namespace> schemas,
+    @Since(5) Map<String, List<Salts>> salts) {
+  /** Edits that erase nothing under a seal. */
+  public Edits(
+      long delta,
+      Map<Integer, TableEdit> tables,
+      Map<String, View> views,
+      List<String> droppedViews,
+      Map<String, Sequence> sequences,
+      List<String> droppedSequences,
+      Map<String, UserType> types,
+      List<String> droppedTypes,
+      Map<String, Tag> tags,
+      List<String> droppedTags,
+      Map<String, User> users,
+      List<String> droppedUsers,
+      Map<Securable, List<Comment>> comments,
+      List<Securable> droppedComments,
+      Map<Securable, Grants> grants,
+      List<Securable> droppedGrants,
+      Map<String, Namespace> schemas) {
+    this(
+        delta,
+        tables,
+        views,
+        droppedViews,
+        sequences,
+        droppedSequences,
+        types,
+        droppedTypes,
+        tags,
+        droppedTags,
+        users,
+        droppedUsers,
+        comments,
+        droppedComments,
+        grants,
+        droppedGrants,
+        schemas,
+        Map.of());
+  }
+
+  public Edits withTags(Map<String, Tag> otherTags, Map<String, List<Salts>> otherSalts) {
+    return new Edits(
+        delta,
+        tables,
+        views,
+        droppedViews,
+        sequences,
+        droppedSequences,
+        types,
+        droppedTypes,
+        otherTags,
+        droppedTags,
+        users,
+        droppedUsers,
+        comments,
+        droppedComments,
+        grants,
+        droppedGrants,
+        schemas,
+        otherSalts);
+  }
+
   public static final Edits NONE =
       new Edits(
           0, Map.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of(),

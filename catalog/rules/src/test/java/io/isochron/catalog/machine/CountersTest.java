@@ -145,7 +145,7 @@ class CountersTest {
   @Test
   void anUnpacedSequenceGoesPastWhatAGatewayCouldTakeOrElseToItsEnd() {
     script = new Script(4);
-    Sequence sequence = create(DataType.INTEGER, Integer.MAX_VALUE);
+    create(DataType.INTEGER, Integer.MAX_VALUE);
     IntFunction<List<Long>> after =
         seconds ->
             LostNumbers.unpaced(script.state(), Duration.ofSeconds(seconds)).values().stream()

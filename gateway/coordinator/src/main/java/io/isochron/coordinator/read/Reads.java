@@ -6,6 +6,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.Index;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.receipts.LiveCopies;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.KeyedRow;
@@ -80,6 +81,11 @@ public final class Reads {
 
   public SummaryReads summaries() {
     return new SummaryReads(peers);
+  }
+
+  /** As evidence for receipts. The check throws once they are no longer wanted. */
+  public LiveCopies copies(ReadOptions options, Account memory, Runnable check) {
+    return new LiveCopies(peers, options.engine(), options.maxWait(), memory, check);
   }
 
   public CachedReads cached() {

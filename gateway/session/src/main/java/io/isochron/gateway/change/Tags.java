@@ -3,10 +3,13 @@ package io.isochron.gateway.change;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.machine.Seals;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TagSeal;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.read.Receipts;
 import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
@@ -14,6 +17,7 @@ import io.isochron.gateway.settings.Setting;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.Statement;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** CREATE TAG and DROP TAG, which take no delta. They block. */
 public final class Tags {
@@ -61,9 +65,23 @@ public final class Tags {
                             at))
             .map(Table::id)
             .toList();
-    Definitions.submit(
-        session, new Command.CreateTag(statement.name(), delta, tables, session.user()));
+    Command.CreateTag tag = new Command.CreateTag(statement.name(), delta, tables, session.user());
+    Definitions.submit(session, statement.sealed() ? sealed(session, view, tag) : tag);
     return new Result.Completed(what);
+  }
+
+  /** What the catalog would refuse is refused before any row is read. */
+  private static Command.CreateTag sealed(
+      SessionState session, CatalogView view, Command.CreateTag tag) {
+    if (tag.delta() == Command.CreateTag.OWN_DELTA) {
+      throw CatalogView.uncommitted("a seal covers this transaction's delta");
+    }
+    List<Table> tables = Seals.tablesFor(view.state(), session.rights(view.state()), tag);
+    CatalogState state = session.fresh();
+    List<Table> committed =
+        tables.stream().flatMap(it -> Stream.ofNullable(state.tables().get(it.id()))).toList();
+    TagSeal seal = Receipts.seal(session, state, tag.delta(), committed);
+    return new Command.CreateTag(tag.name(), tag.delta(), tag.tables(), tag.user(), seal);
   }
 
   private static boolean isChanged(SessionState session, CatalogView view, String name) {

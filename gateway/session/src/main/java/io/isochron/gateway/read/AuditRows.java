@@ -11,9 +11,7 @@ import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +41,9 @@ record AuditRows(CatalogState state, Rights rights) {
             labelled ? delta.fingerprint() : null,
             delta.write(),
             delta.kind(),
-            listed(delta.actors(), Actor::login),
-            audits ? listed(delta.actors(), Actor::address) : null,
-            audits ? listed(delta.actors(), Actor::application) : null));
+            Actor.listed(delta.actors(), Actor::login),
+            audits ? Actor.listed(delta.actors(), Actor::address) : null,
+            audits ? Actor.listed(delta.actors(), Actor::application) : null));
   }
 
   /** An auditor is not told the names of the other tables of an event. */
@@ -99,14 +97,8 @@ record AuditRows(CatalogState state, Rights rights) {
         action.object(),
         action.detail(),
         event.number(),
-        listed(event.actors(), Actor::login),
-        listed(event.actors(), Actor::address),
-        listed(event.actors(), Actor::application));
-  }
-
-  private static @Nullable String listed(
-      List<Actor> actors, Function<Actor, @Nullable String> part) {
-    List<String> all = actors.stream().map(part).filter(Objects::nonNull).distinct().toList();
-    return all.isEmpty() ? null : String.join(",", all);
+        Actor.listed(event.actors(), Actor::login),
+        Actor.listed(event.actors(), Actor::address),
+        Actor.listed(event.actors(), Actor::application));
   }
 }

@@ -128,7 +128,25 @@ enum SysView {
       BOOLEAN),
   SHARDS(
       "table_name engine shard node applied_delta state", TEXT, TEXT, INTEGER, TEXT, BIGINT, TEXT),
-  TAGS("name delta tables user_name created_at", TEXT, BIGINT, TEXT, TEXT, TIMESTAMPTZ),
+  TAGS(
+      "name delta tables user_name created_at digest", TEXT, BIGINT, TEXT, TEXT, TIMESTAMPTZ, TEXT),
+  RECEIPTS(
+      "tag_name table_name name_then after_delta through_delta from_delta built_by table_columns previous_digest digest rows_digest marks thinned salts stubs",
+      TEXT,
+      TEXT,
+      TEXT,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      TEXT,
+      TEXT,
+      TEXT,
+      TEXT,
+      TEXT,
+      BOOLEAN,
+      TEXT,
+      TEXT),
   CONSUMERS(
       "name delta tables state deltas_behind max_lag user_name created_at advanced_at table_origins",
       TEXT,
@@ -229,7 +247,7 @@ enum SysView {
   RowCursor rows(SessionState session, Snapshot snapshot, Map<Integer, Vector> wanted) {
     CatalogState state =
         switch (this) {
-          case TABLES, COLD_FILES, TAGS, USERS, GRANTS -> snapshot.state();
+          case TABLES, COLD_FILES, TAGS, RECEIPTS, USERS, GRANTS -> snapshot.state();
           case WRITES,
               CONSUMERS,
               REPLICATION,
@@ -292,6 +310,7 @@ enum SysView {
               state.tags().values().stream()
                   .filter(rights::sees)
                   .map(tag -> row(tag, state, rights)));
+      case RECEIPTS -> cursor(ReceiptRows.of(state, rights));
       case CONSUMERS -> cursor(ConsumerRows.of(state, rights));
       case USERS -> cursor(new AccessRows(state, rights).users());
       case REPLICATION ->
@@ -428,7 +447,13 @@ enum SysView {
   private static List<@Nullable Object> row(Tag tag, CatalogState state, Rights rights) {
     List<Integer> seen =
         tag.tables().stream().filter(id -> rights.sees(Securable.table(id))).toList();
-    return Cells.row(tag.name(), tag.delta(), names(seen, state), tag.user(), tag.createdAt());
+    return Cells.row(
+        tag.name(),
+        tag.delta(),
+        names(seen, state),
+        tag.user(),
+        tag.createdAt(),
+        tag.seal() == null ? null : tag.seal().receipt().hex());
   }
 
   private static String names(List<Integer> tables, CatalogState state) {

@@ -134,8 +134,10 @@ public sealed interface Statement {
   record CheckTable(TableName table, @Nullable Operand delta) implements Statement {}
 
   /** CREATE TAG, at the latest delta if none is named, and for all tables if none is. */
-  record CreateTag(String name, @Nullable Long delta, List<TableName> tables)
+  record CreateTag(String name, @Nullable Long delta, List<TableName> tables, boolean sealed)
       implements Statement {}
+
+  record VerifyTag(String name, String digest) implements Statement {}
 
   record DropTag(String name, boolean ifExists) implements Statement {}
 

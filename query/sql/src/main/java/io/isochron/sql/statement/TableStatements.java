@@ -86,8 +86,17 @@ public final class TableStatements {
       return new Statement.CheckTable(table(), tokens.accept("as", "of") ? deltaOrTag() : null);
     }
     if (tokens.accept("create", "tag")) {
-      return new Statement.CreateTag(
-          tokens.name(), asOf(), tokens.accept("for", "table") ? tables() : List.of());
+      String name = tokens.name();
+      Long delta = asOf();
+      boolean sealed = tokens.accept("sealed");
+      List<TableName> tables = tokens.accept("for", "table") ? tables() : List.of();
+      return new Statement.CreateTag(name, delta, tables, sealed || tokens.accept("sealed"));
+    }
+    if (tokens.accept("verify")) {
+      tokens.expect("tag");
+      String name = tokens.name();
+      tokens.expect("digest");
+      return new Statement.VerifyTag(name, tokens.string());
     }
     if (tokens.accept("drop", "tag")) {
       boolean ifExists = tokens.accept("if", "exists");

@@ -9,6 +9,7 @@ import io.isochron.engine.fragment.Fragments;
 import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.host.cold.Exports;
+import io.isochron.host.cold.VersionDigest;
 import io.isochron.nodeapi.Program;
 import io.isochron.nodeapi.ReadCalls;
 import java.util.Iterator;
@@ -51,6 +52,7 @@ final class Programs {
       case Program.Fragment fragment -> fragments.run(fragment.bytes(), rows, memory, check);
       case Program.Versions _ -> new VersionPages(rows);
       case Program.Digest(long salt) -> onePage(ScrubDigest.of(rows, salt, lookUp).bytes());
+      case Program.Sum _ -> onePage(Codec.of(VersionDigest.class).encode(VersionDigest.of(rows)));
       case Program.Cut cut ->
           onePage(
               Codec.versioned(Program.Cuts.class).encode(Exports.cut(request.scan(), cut, rows)));

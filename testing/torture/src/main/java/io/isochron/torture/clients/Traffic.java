@@ -2,6 +2,7 @@ package io.isochron.torture.clients;
 
 import io.isochron.testkit.batching.Batcher;
 import io.isochron.testkit.reshaping.Logbook;
+import io.isochron.testkit.reshaping.Notary;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -58,6 +59,15 @@ public final class Traffic implements AutoCloseable {
     traffic.start(new Writer(trial, random.split(), 0));
     IntStream.range(0, 4)
         .forEach(i -> traffic.start(new Reshaping(trial, random.split(), i, book)));
+    return traffic;
+  }
+
+  /** A writer, and clients that seal tags, which it adds to a list. */
+  public static Traffic sealing(Trial trial, SplittableRandom random, List<Notary> notaries) {
+    Traffic traffic = new Traffic();
+    traffic.start(new Writer(trial, random.split(), 0));
+    IntStream.range(0, 3)
+        .forEach(i -> traffic.start(new Sealing(trial, random.split(), i, notaries)));
     return traffic;
   }
 

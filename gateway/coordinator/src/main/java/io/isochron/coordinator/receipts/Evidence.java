@@ -1,0 +1,22 @@
+package io.isochron.coordinator.receipts;
+
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.engine.Scan;
+import java.util.List;
+
+/** A place that has tables' versions and the records of their deltas. Thread-safe. */
+public interface Evidence {
+  /** In words, for an error. */
+  String name();
+
+  /**
+   * The versions that an ordered scan asks for, of all shards together, with the defaults of the
+   * scan's last delta filled in.
+   */
+  BatchCursor versions(Table generation, Scan scan);
+
+  /** The next deltas after one, in order: at most so many, and at least one if there is any. */
+  List<DeltaRecord> deltas(long after, int most);
+}

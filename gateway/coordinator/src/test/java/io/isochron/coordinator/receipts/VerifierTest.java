@@ -1,0 +1,277 @@
+package io.isochron.coordinator.receipts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.catalog.state.Actor;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.LogicalTable;
+import io.isochron.catalog.state.Octets;
+import io.isochron.catalog.state.SaltTree;
+import io.isochron.catalog.state.Salts;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TableHistory;
+import io.isochron.catalog.state.Tag;
+import io.isochron.catalog.state.TagSeal;
+import io.isochron.catalog.state.Withheld;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.run.SystemScheduler;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
+import io.isochron.engine.Scan;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** One table, whose delta d replaces the row with the key d modulo {@link #KEYS}. */
+class VerifierTest {
+  private static final int KEYS = 1000;
+  private static final int VALUE = ColumnIds.of(1, false);
+  private static final Schema SCHEMA =
+      new Schema(
+          List.of(
+              new Column(ColumnIds.of(0, false), "id", DataType.BIGINT, true, null),
+              new Column(VALUE, "n", DataType.BIGINT, false, null)),
+          List.of(ColumnIds.of(0, false)));
+
+  private final SystemScheduler scheduler = new SystemScheduler(2, _ -> {});
+  private final Effort effort = new Effort(scheduler.forRequests(), () -> {});
+  private Table table =
+      new Table(
+          1,
+          "t",
+          List.of(new Table.Columns(1, SCHEMA, List.of())),
+          List.of(),
+          0,
+          Long.MAX_VALUE,
+          0,
+          TableHistory.whole(null, null),
+          List.of());
+  private Map<String, Tag> tags = Map.of();
+  private long last;
+
+  @AfterEach
+  void stop() {
+    scheduler.close();
+  }
+
+  private CatalogState state() {
+    CatalogState empty = CatalogState.UNFORMED;
+    return empty.withDefinitions(last, Map.of(1, table), tags, Map.of(), empty);
+  }
+
+  private Evidence evidence(UnaryOperator<Batch> change) {
+    return new Evidence() {
+      @Override
+      public String name() {
+        return "the model";
+      }
+
+      @Override
+      public BatchCursor versions(Table generation, Scan scan) {
+        Iterator<Batch> keys =
+            LongStream.range(0, KEYS)
+                .mapToObj(key -> change.apply(versionsOf(key, scan)))
+                .filter(it -> it.rows() > 0)
+                .iterator();
+        return () -> keys.hasNext() ? keys.next() : null;
+      }
+
+      @Override
+      public List<DeltaRecord> deltas(long after, int most) {
+        return LongStream.rangeClosed(after + 1, Math.min(last, after + most))
+            .mapToObj(VerifierTest::record)
+            .toList();
+      }
+    };
+  }
+
+  private static DeltaRecord record(long delta) {
+    return new DeltaRecord(
+        delta,
+        Instant.ofEpochSecond(delta, 5000),
+        delta,
+        null,
+        "clerk",
+        List.of("t"),
+        1,
+        null,
+        "write",
+        List.of(new Actor("boss", "10.0.0.7", null)));
+  }
+
+  private static Batch versionsOf(long key, Scan scan) {
+    long[] from =
+        LongStream.iterate(key, it -> it <= scan.last(), it -> it + KEYS)
+            .filter(it -> it > 0 && scan.wants(it, it + KEYS))
+            .toArray();
+    long[] to = LongStream.of(from).map(it -> scan.clip(it + KEYS)).toArray();
+    Vector[] vectors = {
+      new LongVector(from, from.length),
+      SCHEMA.keyCodec().encode(LongVector.filled(key, from.length)),
+      new LongVector(to, to.length),
+      new LongVector(from, from.length)
+    };
+    return new Batch(from.length, scan.columns(), vectors);
+  }
+
+  private static UnaryOperator<Batch> without(long delta) {
+    return batch -> batch.filter(row -> batch.longs(ColumnIds.SYS_FROM).get(row) != delta);
+  }
+
+  /** Gives the version of a delta another value, or none. */
+  private static UnaryOperator<Batch> setting(long delta, Long value) {
+    return batch -> {
+      LongVector values = new LongVector(batch.rows());
+      for (int row = 0; row < batch.rows(); row++) {
+        if (batch.longs(ColumnIds.SYS_FROM).get(row) != delta) {
+          values.append(batch.column(VALUE), row);
+        } else if (value == null) {
+          values.appendNull();
+        } else {
+          values.append(value);
+        }
+      }
+      return batch.with(VALUE, values);
+    };
+  }
+
+  private TagSeal seal(long delta) {
+    last = delta;
+    TagSeal seal = new TagSealer(state(), delta, evidence(it -> it), effort).seal(List.of(table));
+    tags = Map.of("end", new Tag("end", delta, List.of(1), "ada", Instant.EPOCH, seal));
+    return seal;
+  }
+
+  private Verifier.Verified verify(UnaryOperator<Batch> change) {
+    String receipt = tags.get("end").seal().receipt().hex();
+    return new Verifier(state(), "end", receipt, effort)
+        .verify(_ -> List.of(evidence(change)))
+        .getFirst();
+  }
+
+  /** As the catalog's rule does. */
+  private void erase(UnaryOperator<Batch> before, UnaryOperator<Batch> erasure) {
+    Iterator<Withheld.OfSpan> kept =
+        Withholding.of(
+                state(),
+                new LogicalTable(List.of(table)),
+                (_, it) -> erasure.apply(it),
+                evidence(before),
+                effort)
+            .spans()
+            .iterator();
+    Tag tag = tags.get("end");
+    TagSeal changed =
+        tag.seal()
+            .withSalts(
+                it ->
+                    new SaltTree(it.after(), it.through(), it.salts())
+                        .forget(kept.next().stubs(), it.reach(table)));
+    tags = Map.of("end", tag.with(changed));
+  }
+
+  private void truncate(long floor) {
+    table = table.withHistory(table.history().raisedTo(floor, floor));
+  }
+
+  @Test
+  void theDefinitionNeverChanges() {
+    last = 1002;
+    Digests digests = new Digests();
+    Salts salts = Salts.of(new Octets(new byte[SaltTree.BYTES]));
+    SpanWalk walk = new SpanWalk(SCHEMA, 0, last, new SaltTree(0, last, salts), List.of());
+    evidence(it -> it).versions(table, walk.scan(table)).forEach(walk::add);
+    SpanWalk.Sums sums = walk.finish();
+    TagSeal.Mark head = digests.head(Digests.BEGINNING, 0, last, SCHEMA);
+    TagSeal.Mark mark = head;
+    for (SpanWalk.Change change : sums.changes()) {
+      mark = digests.link(mark, change, record(change.delta()));
+    }
+    Octets span =
+        digests.span(head, new TagSeal.Span(1, 0, last, List.of(mark), true, sums.rows(), salts));
+    // Worked out from docs/formats/receipts.md by another program.
+    assertThat(Digests.receipt(last, Map.of("t", span)).hex())
+        .isEqualTo("cdf44350b2008f18bd9eaf99b956758fd2988a599b2fdb6a37707cdca05297c1");
+  }
+
+  @Test
+  void theFirstOfSeveralChangedDeltasIsNamed() {
+    seal(2500);
+    assertThat(verify(it -> it)).isEqualTo(new Verifier.Verified("t", 1, 2500, 2500, 0));
+    assertThatThrownBy(() -> verify(it -> setting(2400, 0L).apply(setting(700, null).apply(it))))
+        .hasMessageContaining("delta 700 is the first");
+    assertThatThrownBy(() -> verify(without(2001))).hasMessageContaining("delta 2001 is the first");
+    truncate(1800);
+    assertThat(verify(it -> it).since()).isEqualTo(1800);
+    assertThatThrownBy(() -> verify(setting(1200, 0L)))
+        .hasMessageContaining("delta 2200 is the first");
+    assertThatThrownBy(() -> verify(setting(1700, 0L)))
+        .hasMessageContaining("the rows of \"t\" at delta 2500");
+  }
+
+  @Test
+  void aTableOfManyDeltasIsSealedInBoundedSpansWithFewerMarks() {
+    TagSeal seal = seal(120_000);
+    assertThat(seal.spans())
+        .extracting(TagSeal.Span::through)
+        .containsExactly(50_000L, 100_000L, 120_000L);
+    assertThat(Codec.of(TagSeal.class).encode(seal).length).isLessThan(2 << 20);
+    assertThat(verify(it -> it).since()).isEqualTo(1);
+    assertThatThrownBy(() -> verify(setting(50_002, 0L)))
+        .hasMessageContaining("one of the deltas 50001 to 50004");
+    truncate(50_001);
+    assertThat(verify(it -> it).since()).isEqualTo(50_004);
+  }
+
+  @Test
+  void anErasureLeavesEveryOtherRowVerifiedAndItsOwnSaltsForgotten() {
+    Salts whole = seal(2500).salts().getFirst();
+    truncate(1100);
+    UnaryOperator<Batch> first =
+        it -> without(1300).apply(without(2300).apply(setting(2301, null).apply(it)));
+    assertThatThrownBy(() -> verify(first)).hasMessageContaining("does not verify");
+    erase(it -> it, first);
+    assertThat(verify(first).erased()).isEqualTo(3);
+    assertThatThrownBy(() -> verify(it -> it)).hasMessageContaining("does not verify");
+    assertThatThrownBy(() -> verify(it -> setting(2301, 5L).apply(first.apply(it))))
+        .hasMessageContaining("delta 2301 is the first");
+    assertThatThrownBy(() -> verify(it -> setting(2302, 5L).apply(first.apply(it))))
+        .hasMessageContaining("delta 2302 is the first");
+
+    UnaryOperator<Batch> second = it -> without(2301).apply(without(2299).apply(it));
+    erase(first, second);
+    assertThat(verify(it -> second.apply(first.apply(it))).erased()).isEqualTo(4);
+
+    SaltTree before = new SaltTree(0, 2500, whole);
+    SaltTree after = new SaltTree(0, 2500, tags.get("end").salts().getFirst());
+    byte[] forgotten = new byte[SaltTree.BYTES];
+    for (long rank = 0; rank < KEYS; rank++) {
+      assertThat(salt(after, 0, rank))
+          .isEqualTo(rank >= 299 && rank <= 301 ? forgotten : salt(before, 0, rank));
+    }
+    for (long delta = 1; delta <= 2500; delta++) {
+      assertThat(salt(after, delta, 0))
+          .isEqualTo(delta <= 1100 || delta == 2300 ? forgotten : salt(before, delta, 0));
+    }
+  }
+
+  private static byte[] salt(SaltTree tree, long ended, long rank) {
+    SaltTree.Block block = tree.blockWith(ended, rank);
+    return Arrays.copyOfRange(
+        block.salts(), block.offsetOf(rank), block.offsetOf(rank) + SaltTree.BYTES);
+  }
+}
