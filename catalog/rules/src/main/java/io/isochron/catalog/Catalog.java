@@ -7,6 +7,8 @@ import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.wire.Replicated;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Signal;
 import java.time.Duration;
@@ -131,13 +133,19 @@ public interface Catalog {
 
   /**
    * Runs a command at most once, retrying across members, and waits until {@link #state} shows it.
-   * Only a {@link Command.WriteRows} that commits is not waited for: it leaves its sender nothing
-   * to look up, and whoever reads next asks for a {@link #fresh} state.
+   * Only a {@link Command#isLoneCommit lone commit}, or a group of them, is not waited for: it
+   * leaves its sender nothing to look up, and whoever reads next asks for a {@link #fresh} state.
    *
    * @throws IsochronException the catalog's refusal, or {@code OUTCOME_UNKNOWN} at the deadline;
    *     the command may then still take effect later
    */
   Accepted submit(Command command, Deadline deadline);
+
+  /** What {@link #submit} throws at its deadline. */
+  static IsochronException unanswered() {
+    return SqlState.OUTCOME_UNKNOWN.error(
+        "the catalog did not answer in time, so the outcome is not known yet; look in sys.writes, then in sys.deltas");
+  }
 
   /** Up to {@code limit} deltas after one, in order; at least all those that {@link #state} has. */
   List<DeltaRecord> deltas(long after, int limit, Deadline deadline);

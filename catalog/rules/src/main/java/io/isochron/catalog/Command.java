@@ -24,6 +24,7 @@ import io.isochron.catalog.state.View;
 import io.isochron.catalog.state.WriteBasis;
 import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.IndexKey;
 import io.isochron.core.schema.Schema;
 import io.isochron.core.schema.StoredExpression;
 import java.time.Duration;
@@ -320,12 +321,48 @@ public sealed interface Command {
       implements Command {}
 
   /**
-   * Runs a commit, or gives {@code TABLE_BUSY} if what its statement read has changed since a
-   * delta.
+   * Runs a commit or an {@link OpenLate}, or gives {@code TABLE_BUSY} if what its statement read
+   * has changed since a delta.
    *
-   * @param shards for each table that it read and does not hold, a bit for each shard
+   * @param shards by table, a bit for each shard in which any change counts
    */
-  record IfUnchanged(long since, Map<Integer, Long> shards, Command commit) implements Command {}
+  record IfUnchanged(
+      long since, Map<Integer, Long> shards, Command commit, @Since(5) List<RowsRead> rows)
+      implements Command {
+    public IfUnchanged(long since, Map<Integer, Long> shards, Command commit) {
+      this(since, shards, commit, List.of());
+    }
+  }
+
+  /**
+   * Some rows on which a statement rests, whether or not they exist.
+   *
+   * @param shards a bit for each that may have any
+   * @param by the columns that the hashes are of; null for the key
+   * @param onlyPresence whether they were found, and nothing but their deletion matters
+   * @param hashes ascending
+   */
+  @Since(5)
+  record RowsRead(
+      int table, long shards, @Nullable IndexKey by, boolean onlyPresence, long[] hashes) {}
+
+  /**
+   * Runs the commits of several statements in turn, each as a delta of its own, and passes over
+   * those that are refused. The answer has a bit for each that was not. Refused if all are.
+   *
+   * @param commits each {@link #isLoneCommit}
+   */
+  @Since(5)
+  record CommitEach(List<Command> commits) implements Command {
+    public static final int MOST = Long.SIZE - 1;
+  }
+
+  /** Whether a command both opens and commits one write. */
+  static boolean isLoneCommit(Command command) {
+    return command instanceof IfUnchanged it
+        ? isLoneCommit(it.commit())
+        : command instanceof WriteRows;
+  }
 
   /** Says what an open write does beyond changing rows, for the event that its commit will be. */
   record Describe(long write, AuditEvent action) implements Command {}

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A bug put in on purpose, to show that the simulation would catch it. */
@@ -90,18 +91,23 @@ enum Plant {
   FORGOTTEN_READS {
     @Override
     Catalog in(Catalog catalog) {
-      return intercept(
-          Catalog.class,
-          catalog,
-          "submit",
-          (submit, arguments) -> {
-            if (arguments[0] instanceof Command.WriteRows(var late, var rows, var fingerprint)) {
-              Command.OpenLate blind =
-                  new Command.OpenLate(late.open(), late.since(), -1, null, List.of());
-              arguments[0] = new Command.WriteRows(blind, rows, fingerprint);
-            }
-            return submit.get();
-          });
+      return keepingReads(catalog, _ -> false);
+    }
+  },
+
+  /** The same for only the unique values that it found free. */
+  FORGOTTEN_VALUES {
+    @Override
+    Catalog in(Catalog catalog) {
+      return keepingReads(catalog, it -> it.by() == null);
+    }
+  },
+
+  /** The same for only the parents that it found. */
+  FORGOTTEN_PARENTS {
+    @Override
+    Catalog in(Catalog catalog) {
+      return keepingReads(catalog, it -> !it.onlyPresence());
     }
   },
 
@@ -408,5 +414,28 @@ enum Plant {
                   ? around.apply(proceed, arguments)
                   : proceed.get();
             }));
+  }
+
+  /** A command whose commits name only some of the rows that they read. */
+  private static Command withReads(Command command, Predicate<Command.RowsRead> isKept) {
+    return switch (command) {
+      case Command.CommitEach(var commits) ->
+          new Command.CommitEach(commits.stream().map(it -> withReads(it, isKept)).toList());
+      case Command.IfUnchanged(var since, var shards, var commit, var rows) ->
+          new Command.IfUnchanged(
+              since, shards, withReads(commit, isKept), rows.stream().filter(isKept).toList());
+      default -> command;
+    };
+  }
+
+  private static Catalog keepingReads(Catalog catalog, Predicate<Command.RowsRead> isKept) {
+    return intercept(
+        Catalog.class,
+        catalog,
+        "submit",
+        (submit, arguments) -> {
+          arguments[0] = withReads((Command) arguments[0], isKept);
+          return submit.get();
+        });
   }
 }

@@ -19,9 +19,13 @@ final class SimLink implements Link {
   private Session session;
 
   SimLink(Sessions sessions, Scheduler clock) {
+    this(sessions, clock, new SqlClient(sessions));
+  }
+
+  SimLink(Sessions sessions, Scheduler clock, SqlClient client) {
     this.sessions = sessions;
     this.clock = clock;
-    client = new SqlClient(sessions);
+    this.client = client;
   }
 
   @Override

@@ -34,7 +34,9 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "FORGOTTEN_VALUES", "FORGOTTEN_PARENTS"}) // ContentionTest finds those two.
   void aPlantedBugIsCaught(Plant plant) {
     assertThatThrownBy(
             () -> LongStream.rangeClosed(1, 200).forEach(seed -> Simulation.run(seed, plant)))

@@ -327,7 +327,7 @@ final class Writer {
     try {
       List<Rows.Edit> edits = new ArrayList<>(wholeEdits());
       if (random.nextBoolean()) {
-        write.hasRead(table, Rows.keys(List.of(Rows.COUNTER)));
+        write.premises().addKeys(table, Rows.keys(List.of(Rows.COUNTER)));
         edits.add(nextCount(gateway, table, state));
       }
       send(gateway, write.stream(), table, edits, attempt);

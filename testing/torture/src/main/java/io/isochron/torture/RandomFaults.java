@@ -1,5 +1,6 @@
 package io.isochron.torture;
 
+import io.isochron.testkit.contention.Contest;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.testkit.batching.Batcher;
 import io.isochron.testkit.reshaping.Link;
@@ -122,6 +123,23 @@ final class RandomFaults {
     run.note(
         "no read missed any of %d commits, and %d were surely under a lease"
             .formatted(counter.value(), counter.readsUnderLease()));
+  }
+
+  static void contention(Run run) throws IOException, SQLException {
+    Rig rig = run.start(run.options.nodes, true);
+    Contest contest = new Contest();
+    insist(run, rig, Contest::prepare);
+    strike(
+        run,
+        rig,
+        (trial, random) -> {
+          Traffic traffic = Traffic.contention(trial, random, contest);
+          rig.patience().until("changes have been saved", () -> contest.savedChanges() >= 200);
+          return traffic;
+        },
+        Map.of());
+    insist(run, rig, contest::audit);
+    run.note(contest.savedChanges() + " competing changes lost no update and broke no constraint");
   }
 
   private static void insist(Run run, Rig rig, Consumer<Link> work) {

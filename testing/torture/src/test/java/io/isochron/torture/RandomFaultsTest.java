@@ -37,6 +37,11 @@ class RandomFaultsTest extends TortureRuns {
   }
 
   @Test
+  void statementsThatCompeteForKeysLoseNoUpdateAndBreakNoConstraint() {
+    assertPasses("--case=contention", "--seconds=15", "--faults=KILL,KILL_LEADER");
+  }
+
+  @Test
   void promisesHoldWhileRealServersAreKilledPausedEmptiedAndSetBack() {
     assertPasses("--case=real-engines", "--seconds=0");
   }

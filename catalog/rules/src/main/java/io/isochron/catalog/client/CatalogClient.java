@@ -359,10 +359,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
       Supplier<Proposal> proposal = () -> new Proposal(clusterId, submit, isFirst.getAndSet(false));
       return retry(() -> leader.call(CatalogMethods.SUBMIT, proposal.get(), ATTEMPT), deadline)
           .filter(outcome -> isLoneCommit(command, outcome) || isShown(outcome, deadline))
-          .orElseThrow(
-              () ->
-                  SqlState.OUTCOME_UNKNOWN.error(
-                      "the catalog did not answer in time, so the outcome is not known yet; look in sys.writes, then in sys.deltas"))
+          .orElseThrow(Catalog::unanswered)
           .accepted();
     } finally {
       synchronized (unsettled) {
@@ -372,7 +369,8 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   }
 
   private static boolean isLoneCommit(Command command, Outcome outcome) {
-    return command instanceof Command.WriteRows && outcome.refusal() == null;
+    return (Command.isLoneCommit(command) || command instanceof Command.CommitEach)
+        && outcome.refusal() == null;
   }
 
   private boolean isShown(Outcome outcome, Deadline deadline) {

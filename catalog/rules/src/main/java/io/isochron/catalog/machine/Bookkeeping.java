@@ -27,6 +27,7 @@ public final class Bookkeeping {
   private static boolean includes(Command command) {
     return switch (command) {
       case Command.Decided decided -> includes(decided.command());
+      case Command.IfUnchanged it -> includes(it.commit());
       case Command.Tick _,
           Command.Mark _,
           Command.Place _,

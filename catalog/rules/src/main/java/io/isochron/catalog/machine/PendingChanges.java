@@ -81,7 +81,9 @@ final class PendingChanges {
                 draft.table(id).withShards(List.copyOf(shards)).changedBy(draft.nextDelta())));
     bytes.forEach((id, added) -> draft.backlog = draft.backlog.plus(id, added));
     if (count > 0) {
-      draft.stages = draft.stages.plus(write.id(), count);
+      // All the deltas of one entry count as one write, whose stage ends with the last of them.
+      draft.stages =
+          draft.stages.plus(write.id(), draft.stages.getOrDefault(write.id(), 0) + count);
     }
     List<String> names =
         Stream.concat(defined.stream(), changed.keySet().stream().map(id -> draft.table(id).name()))

@@ -100,14 +100,9 @@ final class Replays {
     return new Step(last.state(), last.outcome(), deltas, events);
   }
 
-  /** All the deltas of one entry count as one write, whose stage ends with the last of them. */
   private static void save(Draft draft, Boot sender, List<Command.Rows> rows) {
-    int earlier = draft.stages.getOrDefault(draft.index, 0);
-    draft.stages = draft.stages.minus(draft.index);
     begin(draft, sender, rows.stream().map(Command.Rows::table).distinct().toList());
     SmallCommits.commit(draft, sender, new Command.CommitRows(draft.index, rows, null));
-    int all = earlier + draft.stages.getOrDefault(draft.index, 0);
-    draft.stages = all == 0 ? draft.stages : draft.stages.plus(draft.index, all);
   }
 
   private static void begin(Draft draft, Boot sender, List<Integer> tables) {

@@ -50,6 +50,9 @@ public final class Rules {
           return Sites.run(draft, submit.boot(), command);
         }
         Sites.requireAllowed(state, submit.command());
+        if (submit.command() instanceof Command.CommitEach each) {
+          return SmallCommits.commitEach(draft, submit.boot(), each);
+        }
       }
       run(draft, entry.request());
     } catch (IsochronException refusal) {
@@ -106,10 +109,12 @@ public final class Rules {
           throw SqlState.NOT_SUPPORTED.error("this command belongs to logs of format 2");
       case Command.OfSite _ ->
           throw SqlState.INVALID_PARAMETER.error("a site's command must be a whole entry");
+      case Command.CommitEach _ ->
+          throw SqlState.INVALID_PARAMETER.error("a group of commits must be a whole entry");
       case Command.HoldLabel hold -> Writes.holdLabel(draft, sender, hold);
       case Command.HoldTables hold -> Writes.holdTables(draft, sender, hold);
       case Command.IfUnchanged it -> {
-        Writes.requireUnchanged(draft, it);
+        Overtaking.requireNone(draft, it);
         run(draft, sender, it.commit());
       }
       case Command.Define define -> Branches.define(draft, sender, define);

@@ -95,6 +95,7 @@ public final class Sites {
           Command.HoldLabel _,
           Command.WriteRows _,
           Command.IfUnchanged _,
+          Command.CommitEach _,
           Command.Commit _,
           Command.CommitRows _,
           Command.TakeNumbers _,

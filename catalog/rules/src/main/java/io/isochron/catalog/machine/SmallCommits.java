@@ -4,9 +4,13 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.LogZones;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Change;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,37 @@ final class SmallCommits {
     Writes.end(draft, write);
     draft.recorder.actFor(write.actors());
     save(draft, write, command.rows(), command.fingerprint());
+  }
+
+  static Step commitEach(Draft first, Boot sender, Command.CommitEach each) {
+    List<Command> commits = each.commits();
+    if (commits.size() > Command.CommitEach.MOST
+        || !commits.stream().allMatch(Command::isLoneCommit)) {
+      throw SqlState.INVALID_PARAMETER.error("only a few statements' commits can share an entry");
+    }
+    List<DeltaRecord> deltas = new ArrayList<>();
+    List<EventRecord> events = new ArrayList<>();
+    Draft last = first;
+    long saved = 0;
+    for (int nth = 0; nth < commits.size(); nth++) {
+      Draft draft = last.next();
+      try {
+        Rules.run(draft, sender, commits.get(nth));
+      } catch (IsochronException _) {
+        continue; // Its sender asks again for it alone, to learn why.
+      }
+      Step step = draft.finish();
+      deltas.addAll(step.deltas());
+      events.addAll(step.events());
+      saved |= 1L << nth;
+      last = draft;
+    }
+    if (saved == 0) {
+      throw SqlState.TABLE_BUSY.error("none of the statements could commit");
+    }
+    last.answer = saved;
+    Step end = last.finish();
+    return new Step(end.state(), end.outcome(), deltas, events);
   }
 
   private static void save(

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * What one entry did.
  *
- * @param deltas those that it made; several only in a log of format 2
+ * @param deltas those that it made; several for a group of commits, or a standby's replay
  */
 public record Step(
     CatalogState state, Outcome outcome, List<DeltaRecord> deltas, List<EventRecord> events) {

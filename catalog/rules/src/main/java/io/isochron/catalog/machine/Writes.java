@@ -141,7 +141,7 @@ final class Writes {
       // The gateway checked which changes are allowed on a state that may have been out of date.
       draft.before.rights(late.open().user()).require(Right.WRITE, table);
       requireStillMeant(draft.before, table, late);
-      if (hasChanged(table, late.since(), ~late.unread())) {
+      if (new Overtaking(table, late.since()).ofShards(~late.unread())) {
         throw SqlState.TABLE_BUSY
             .error(
                 "table \"%s\" was taken meanwhile by the write of delta %d; retry"
@@ -173,34 +173,6 @@ final class Writes {
       requireMayDefine(draft, write.user(), claim);
     }
     claim(draft, claim.shared() || claim.equals(NOTHING) ? write.prolonged() : write, claim);
-  }
-
-  static void requireUnchanged(Draft draft, Command.IfUnchanged reads) {
-    reads
-        .shards()
-        .forEach(
-            (id, shards) -> {
-              Table table = draft.tables.get(id);
-              if (table == null
-                  || table.droppedAt() != 0
-                  || hasChanged(table, reads.since(), shards)) {
-                throw SqlState.TABLE_BUSY.error(
-                    "rows that the statement read have changed meanwhile; retry");
-              }
-            });
-  }
-
-  private static boolean hasChanged(Table table, long since, long shards) {
-    boolean changed = table.schemas().getLast().since() > since;
-    for (long read = shards; read != 0 && !changed; read &= read - 1) {
-      // As in Shards.bit, a bit stands for every 64th shard.
-      for (int shard = Long.numberOfTrailingZeros(read);
-          shard < table.shardCount();
-          shard += Long.SIZE) {
-        changed |= table.shards().get(shard).lastChange() > since;
-      }
-    }
-    return changed;
   }
 
   static void claim(Draft draft, OpenWrite write, Command.Claim claim) {

@@ -177,6 +177,7 @@ public final class Decider {
   private static boolean isQuick(Command command) {
     return switch (command) {
       case Command.IfUnchanged it -> isQuick(it.commit());
+      case Command.CommitEach it -> it.commits().stream().allMatch(Decider::isQuick);
       case Command.WriteRows it -> isQuick(it.open());
       case Command.Open it -> it.claim().label() == null;
       case Command.OpenLate it -> isQuick(it.open());

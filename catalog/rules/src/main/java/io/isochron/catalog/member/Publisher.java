@@ -102,8 +102,8 @@ final class Publisher {
   static boolean changesOnlyRows(CatalogState before, Step step) {
     CatalogState next = step.state();
     return step.events().isEmpty()
-        && step.deltas().size() == 1
-        && DeltaRecord.WRITE.equals(step.deltas().getFirst().kind())
+        && !step.deltas().isEmpty()
+        && step.deltas().stream().allMatch(it -> DeltaRecord.WRITE.equals(it.kind()))
         && next.access() == before.access()
         && next.tableIds() == before.tableIds()
         && next.tables().size() == before.tables().size();

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.KeyedRow;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.batch.Vector;
@@ -21,6 +22,7 @@ import io.isochron.nodeapi.Peers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -98,6 +100,33 @@ public final class CachedReads {
           local.missed(table, shard, delta);
           return row;
         });
+  }
+
+  /**
+   * The rows of some keys, with null for each that no copy on this machine has in shared memory.
+   * They take no more room than a light reply.
+   */
+  public List<@Nullable StoredRow> inPlace(
+      Table table, long delta, BytesVector keys, ReadOptions options) {
+    List<@Nullable StoredRow> rows = new ArrayList<>(Collections.nCopies(keys.size(), null));
+    if (bypasses(table, delta, options)) {
+      return rows;
+    }
+    noteTable(table);
+    List<Backfill> backfills = table.backfillsAt(delta);
+    long room = ReplyRoom.LIGHT.mostBytes();
+    for (int at = 0; at < keys.size() && room > 0; at++) {
+      int shard = table.sharding().of(keys, at);
+      StoredRow stored = local.find(table, shard, delta, keys.get(at), changes);
+      if (stored == null) {
+        local.missed(table, shard, delta);
+      } else {
+        StoredRow row = Backfill.fill(stored, backfills);
+        room -= row.values().length;
+        rows.set(at, room > 0 ? row : null);
+      }
+    }
+    return rows;
   }
 
   /**

@@ -1,24 +1,27 @@
 package io.isochron.coordinator.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Actor;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.BytesVector;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Constraint;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One statement's write to one table, which the catalog hears of only as it commits. One entry then
  * does it all, or is refused with {@code TABLE_BUSY} if another write holds the table or has
- * changed a shard that this one read. So its result is that of running at its own delta. One thread
+ * changed a row that this one read. So its result is that of running at its own delta. One thread
  * at a time.
  *
  * <p>If the statement turns out to be large or slow, the write is opened after all, on the same
@@ -37,7 +40,8 @@ public final class AutocommitWrite {
   private final Duration maxWait;
   private final InlineRows inline;
   private CommitGuard guard = CommitGuard.NONE;
-  private long unread = -1;
+  private final Premises premises = new Premises();
+  private KeyQueues.@Nullable Turns turns;
   private List<String> passedOver = List.of();
   private boolean neededLock;
   private @Nullable Write opened;
@@ -83,11 +87,19 @@ public final class AutocommitWrite {
     };
   }
 
-  /** Notes that its statement depends on the rows of some keys. */
-  public void hasRead(Table read, BytesVector keys) {
-    for (int row = 0; read.id() == table && row < keys.size(); row++) {
-      unread &= ~Shards.bit(read.sharding().of(keys, row));
-    }
+  /** The state that it works from. */
+  public CatalogState known() {
+    return known;
+  }
+
+  /** For what its statement reads of its own table, and what its constraints read of any. */
+  public Premises premises() {
+    return premises;
+  }
+
+  /** Has its commit refused at once if another statement has the turn for a key that it read. */
+  public void takeTurnsBy(KeyQueues.Turns own) {
+    turns = own;
   }
 
   /** Notes that its statement depends on some schemas having nothing of its table's name. */
@@ -95,19 +107,31 @@ public final class AutocommitWrite {
     passedOver = schemas;
   }
 
-  /** Takes the table in the catalog, unless it has. Its statement may go on to read any shard. */
+  /** Takes the table in the catalog, unless it has. Its statement may go on to read any row. */
   public Write open() {
-    unread = 0;
     return opened != null ? opened : open(null);
   }
 
   private Write open(@Nullable String label) {
     requireRunning();
     neededLock = true;
-    Write write = writes.open(asOpen(label), maxWait);
+    if (turns != null) {
+      turns.close();
+    }
+    Write write = writes.open(asOpen(label, 0), this::ifParentsUnchanged, maxWait);
     opened = write;
     inline.spill(batch -> write.add(batch.table(), batch.changes()));
     return write;
+  }
+
+  /** A check may have read them at the old state, or may yet. From now on the lock protects it. */
+  private Command ifParentsUnchanged(Command open) {
+    Map<Integer, Long> parents = new TreeMap<>();
+    for (Constraint.ForeignKey key :
+        requireNonNull(known.tables().get(table)).schema().enforced(Constraint.ForeignKey.class)) {
+      parents.put(key.parent(), -1L);
+    }
+    return parents.isEmpty() ? open : new Command.IfUnchanged(known.lastDelta(), parents, open);
   }
 
   /** Whether it has taken the table, and so has seen the catalog's latest state. */
@@ -132,11 +156,14 @@ public final class AutocommitWrite {
       List<Command.Rows> rows =
           label == null ? inline.forCommit(writes.peers().catalog().state()) : null;
       if (rows != null) {
+        if (turns != null && !turns.tryTake(premises.keysOf(table))) {
+          throw SqlState.TABLE_BUSY.error("another statement is changing the same row; retry");
+        }
         writes.queues().awaitBriefHolder(table, writes.peers().scheduler().deadline(LONGEST_WAIT));
-        return writes.commit(
-            List.of(table),
-            _ -> guard.wrap(new Command.WriteRows(asOpen(null), rows, fingerprint)),
-            maxWait);
+        Command commit =
+            premises.guard(
+                known.lastDelta(), new Command.WriteRows(asOpen(null, -1), rows, fingerprint));
+        return writes.commit(List.of(table), _ -> guard.wrap(commit), maxWait);
       }
       Write write = opened != null ? opened : open(label);
       write.extend(new Command.Claim(List.of(), null, label, false));
@@ -155,7 +182,7 @@ public final class AutocommitWrite {
     }
   }
 
-  private Command.OpenLate asOpen(@Nullable String label) {
+  private Command.OpenLate asOpen(@Nullable String label, long unread) {
     return new Command.OpenLate(
         new Command.Open(
             user,

@@ -53,6 +53,8 @@ public final class Writes {
   private final SendBudget couriers;
   private final OwnedWrites leases;
   private final TableQueues queues;
+  private final KeyQueues keyQueues;
+  private final CommitGroups groups;
   private final Hedging hedging;
   private final JoinedRollbacks joinedRollbacks;
   private final Map<String, Integer> runningFills = new ConcurrentHashMap<>();
@@ -70,6 +72,8 @@ public final class Writes {
     couriers = new SendBudget(peers, pace, bufferBytes);
     leases = new OwnedWrites(catalog, scheduler);
     queues = new TableQueues(catalog, scheduler, new Obstacles(network, scheduler));
+    keyQueues = new KeyQueues(scheduler);
+    groups = new CommitGroups(catalog, scheduler);
     hedging = new Hedging(scheduler);
     joinedRollbacks = new JoinedRollbacks(this, peers);
     inTouch = scheduler.deadline(Duration.ZERO);
@@ -114,8 +118,8 @@ public final class Writes {
     return new Write(this, leases.take(open, maxWait), open, maxWait);
   }
 
-  Write open(Command.OpenLate late, Duration maxWait) {
-    return new Write(this, leases.take(late, maxWait), late.open(), maxWait);
+  Write open(Command.OpenLate late, CommitGuard guard, Duration maxWait) {
+    return new Write(this, leases.take(guard.wrap(late), maxWait), late.open(), maxWait);
   }
 
   /** Begins one statement's write to a table as it is in a state, and tells nobody yet. */
@@ -143,6 +147,10 @@ public final class Writes {
 
   public TableQueues queues() {
     return queues;
+  }
+
+  public KeyQueues keyQueues() {
+    return keyQueues;
   }
 
   /** Opens one statement's stream into a shared write, which any gateway may be coordinating. */
@@ -300,7 +308,11 @@ public final class Writes {
       catalog.changed().await(isWelcome, deadline);
       Command commit = command.apply(deadline);
       try {
-        long delta = run(commit, maxWait).delta();
+        long delta =
+            Command.isLoneCommit(commit)
+                ? groups.commit(
+                    commit, peers.scheduler().deadline(OwnedWrites.atLeastAMoment(maxWait)))
+                : run(commit, maxWait).delta();
         inTouch = peers.scheduler().deadline(IN_TOUCH);
         return delta;
       } catch (IsochronException e) {

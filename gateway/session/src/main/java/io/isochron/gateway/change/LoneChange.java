@@ -7,12 +7,12 @@ import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.AutocommitWrite;
+import io.isochron.coordinator.write.KeyQueues;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.schema.Column;
-import io.isochron.core.schema.Constraint;
 import io.isochron.executor.plan.Plan;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
@@ -37,10 +37,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A change that is a whole transaction. It runs without its table's lock and commits at once, so
- * that any number of them pass each other. One that is overtaken runs again, at last with the lock.
+ * that any number of them pass each other. One that is overtaken runs again in its key's turn, and
+ * at last with the lock.
  */
 public final class LoneChange {
-  private static final int MOST_TRIES = 4;
+  private static final int MOST_TRIES = 6;
   private static final int TRIES_BEFORE_HOLDING = 2;
 
   /** These say nothing of the state that a statement ran on. */
@@ -81,17 +82,23 @@ public final class LoneChange {
   }
 
   private Result runUntilSaved(Settings settings) {
+    Result result;
+    try (KeyQueues.Turns turns = session.cluster().writes().keyQueues().turns()) {
+      result = runPassing(settings, turns);
+    }
+    return result != null ? result : runLocked(settings);
+  }
+
+  /** Returns null if it needs the lock. */
+  private @Nullable Result runPassing(Settings settings, KeyQueues.Turns turns) {
     // A labelled write is opened anyway, and a repeat must hear of its label before all else.
     boolean passes = settings.ifSet(Setting.LABEL) == null;
     for (int tries = 0; passes && tries < MOST_TRIES; tries++) {
       boolean guessing = tries == 0 && mayGuess();
       write = null;
+      turns.awaitWanted(session.patience());
       try {
-        Result result = runUnlocked(guessing);
-        if (result != null) {
-          return result;
-        }
-        passes = false;
+        return runUnlocked(guessing, turns);
       } catch (IsochronException e) {
         boolean mayBeMisled =
             guessing && !FINAL.contains(e.state()) && (write == null || !write.hasOpened());
@@ -104,7 +111,7 @@ public final class LoneChange {
         passes = write == null || !write.neededLock();
       }
     }
-    return runLocked(settings);
+    return null;
   }
 
   /**
@@ -178,15 +185,16 @@ public final class LoneChange {
   }
 
   /** Returns null if a longer write holds the table, or the user has only some of WRITE. */
-  private @Nullable Result runUnlocked(boolean guessing) {
+  private @Nullable Result runUnlocked(boolean guessing, KeyQueues.Turns turns) {
     CatalogState known = guessing ? session.cluster().catalog().state() : session.fresh();
     Table table = ReadRules.latest(known, session.searchPath(), statement.table());
     if (session.cluster().writes().queues().isHeldForLong(table.id())
-        || needsLock(table, known)
+        || takesChildren(table, known)
         || !known.rights(session.user()).has(Right.WRITE, Securable.table(table.id()))) {
       return null;
     }
     write = session.transaction().beginUnlocked(table, known, session.settings());
+    write.takeTurnsBy(turns);
     write.hasPassedOver(session.searchPath().before(known, statement.table(), table));
     Snapshot snapshot = new Snapshot(session, parameters);
     return Changes.runAndCommit(
@@ -198,13 +206,10 @@ public final class LoneChange {
         planner);
   }
 
-  /**
-   * Only the lock keeps the other rows still, on which a unique constraint or a foreign key rests.
-   */
-  private boolean needsLock(Table table, CatalogState state) {
-    return table.schema().enforced().stream()
-            .anyMatch(it -> it instanceof Constraint.Unique || it instanceof Constraint.ForeignKey)
-        || !mayOnlyAddKeys() && !Reference.to(table.id(), state.tables().values()).isEmpty();
+  /** Whether it will need the tables that refer to its own, and so had better begin with that. */
+  private boolean takesChildren(Table table, CatalogState state) {
+    return statement.verb() == Statement.Verb.DELETE
+        && !Reference.to(table.id(), state.tables().values()).isEmpty();
   }
 
   private boolean mayOnlyAddKeys() {

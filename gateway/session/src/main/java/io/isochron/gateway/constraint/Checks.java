@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  *
  * <p>A table has one writer, so nobody can add a duplicate meanwhile. Whoever takes a value from a
  * foreign key's parent takes the child table too, so the child's writers need no lock on the
- * parent.
+ * parent. A statement that has no lock at all commits only if what these checks read is unchanged.
  */
 public final class Checks {
   private Checks() {}

@@ -34,6 +34,7 @@ import io.isochron.gateway.read.OverlaidTable;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.TableAccess;
 import io.isochron.gateway.session.CatalogView;
+import io.isochron.gateway.session.ReadSet;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.ValueSet;
 import java.util.ArrayList;
@@ -98,7 +99,7 @@ public final class LatestRows implements AutoCloseable {
   private final Map<Integer, StagedRows> staged = new HashMap<>();
 
   public LatestRows(SessionState session) {
-    this(session, session.definitions().over(session.cluster().catalog().state()));
+    this(session, session.definitions().over(session.transaction().stateForChecks()));
   }
 
   LatestRows(SessionState session, CatalogView view) {
@@ -138,7 +139,7 @@ public final class LatestRows implements AutoCloseable {
 
   private TableAccess at(Table table, long delta) {
     ReadOptions anyEngine = new ReadOptions(null, session.settings().maxWait());
-    return new TableAccess(session, table, delta, delta, anyEngine);
+    return new TableAccess(session, table, delta, delta, anyEngine).readBy(ReadSet.Reader.CHECK);
   }
 
   /** Null if the write has not changed the table. */
@@ -149,8 +150,13 @@ public final class LatestRows implements AutoCloseable {
   }
 
   private OpenTable overlaid(Table table) {
+    return overlaid(table, ReadSet.Reader.CHECK);
+  }
+
+  private OpenTable overlaid(Table table, ReadSet.Reader reader) {
     StagedRows changes = staged(table);
-    return changes == null ? committed(table) : new OverlaidTable(committed(table), changes);
+    TableAccess committed = committed(table).readBy(reader);
+    return changes == null ? committed : new OverlaidTable(committed, changes);
   }
 
   public RowCursor run(Plan plan) {
@@ -207,8 +213,8 @@ public final class LatestRows implements AutoCloseable {
             values.plan(),
             present,
             values.equalTo(held, ExprTrees.columns(values.types)));
-    return new Values(
-        values.types, Expressions.gather(values.types, run(plan, views, this::overlaid)::drain));
+    RowCursor absent = run(plan, views, it -> overlaid(it, ReadSet.Reader.CHECK_OF_PRESENCE));
+    return new Values(values.types, Expressions.gather(values.types, absent::drain));
   }
 
   /**

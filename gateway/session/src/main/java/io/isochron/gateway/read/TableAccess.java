@@ -22,6 +22,7 @@ import io.isochron.executor.ShardFragments;
 import io.isochron.executor.context.FewRows;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.context.ViewSummaries;
+import io.isochron.executor.rows.Selection;
 import io.isochron.gateway.session.ReadSet;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.nodeapi.ShardScan;
@@ -29,6 +30,7 @@ import io.isochron.nodeapi.VersionScan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +54,8 @@ public record TableAccess(
     long last,
     ReadOptions options,
     Answerers answerers,
-    ScanTurns.Reader turn)
+    ScanTurns.Reader turn,
+    ReadSet.Reader reader)
     implements OpenTable {
   private static final Fragments FRAGMENTS = new ShardFragments();
   private static final PageCursor NO_PAGES =
@@ -85,7 +88,12 @@ public record TableAccess(
         last,
         options,
         answerers,
-        session.cluster().scanTurns().new Reader(table.shardCount()));
+        session.cluster().scanTurns().new Reader(table.shardCount()),
+        ReadSet.Reader.STATEMENT);
+  }
+
+  public TableAccess readBy(ReadSet.Reader other) {
+    return new TableAccess(session, table, first, last, options, answerers, turn, other);
   }
 
   /** Whether the table is yet to be created, so that no node has it and it is empty. */
@@ -101,7 +109,7 @@ public record TableAccess(
     List<StoredRow> rows = find(keys);
     ReadSet reads = session.readSet();
     if (reads != null) {
-      reads.lookedUp(table, last, keys, () -> repeatable(keys, rows));
+      reads.lookedUp(reader, table, last, keys, rows, () -> repeatable(keys, rows));
     }
     return rows;
   }
@@ -132,11 +140,29 @@ public record TableAccess(
   private void noteScan(int shard) {
     ReadSet reads = session.readSet();
     if (reads != null) {
-      reads.scans(table, last, shard);
+      reads.scans(reader, table, last, shard);
     }
   }
 
   private List<StoredRow> find(BytesVector keys) {
+    return session.readSet() == null ? ask(keys) : findForChange(keys);
+  }
+
+  /** A change waits for each lookup, so nodes are asked only for what is not in shared memory. */
+  private List<StoredRow> findForChange(BytesVector keys) {
+    List<@Nullable StoredRow> here =
+        session.cluster().reads().cached().inPlace(table, last, keys, options);
+    Selection elsewhere = new Selection(keys.size()).keep(row -> here.get(row) == null);
+    Iterator<StoredRow> asked =
+        elsewhere.size() == 0
+            ? Collections.emptyIterator()
+            : ask((BytesVector) elsewhere.of(keys)).iterator();
+    List<StoredRow> rows = new ArrayList<>(keys.size());
+    here.forEach(row -> rows.add(row != null ? row : asked.next()));
+    return rows;
+  }
+
+  private List<StoredRow> ask(BytesVector keys) {
     try (Hold memory = session.memory().hold("the rows of a list of keys")) {
       Reads reads = session.cluster().reads();
       Consumer<Node> served = node -> answerers.note(Answerers.Kind.LOOKUP, table.id(), node);
@@ -158,9 +184,10 @@ public record TableAccess(
     if (reads == null) {
       return findFew(wanted);
     }
-    reads.asksForFew(table, last, wanted.shards());
+    reads.asksForFew(reader, table, last, wanted);
     Optional<List<KeyedRow>> rows = findFew(wanted);
-    rows.ifPresent(found -> reads.foundFew(table, last, () -> repeatable(wanted, found)));
+    rows.ifPresent(
+        found -> reads.foundFew(reader, table, last, found, () -> repeatable(wanted, found)));
     return rows;
   }
 

@@ -4,15 +4,22 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.CommitGuard;
+import io.isochron.coordinator.write.Premises;
 import io.isochron.core.batch.BytesVector;
-import io.isochron.core.batch.Shards;
+import io.isochron.core.batch.KeyedRow;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.schema.IndexKey;
+import io.isochron.core.schema.Schema;
+import io.isochron.executor.context.FewRows;
+import io.isochron.executor.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,11 +51,20 @@ public final class ReadSet implements CommitGuard, AutoCloseable {
     boolean findsSame(Table table, long delta);
   }
 
+  /** For whom a table is read. */
+  public enum Reader {
+    STATEMENT,
+    /** A constraint, which the lock protects if the statement has it. */
+    CHECK,
+    /** The same, for a foreign key that asks only whether a parent's key has a row. */
+    CHECK_OF_PRESENCE
+  }
+
   private record Read(Table table, Repeatable again) {}
 
   private final Transaction transaction;
   private final int changed;
-  private final Map<Integer, Long> shards = new TreeMap<>();
+  private final Premises elsewhere = new Premises();
   private final Set<Integer> askedForFew = new HashSet<>();
   private final List<Read> reads = new ArrayList<>();
   private Binding binding;
@@ -67,6 +83,11 @@ public final class ReadSet implements CommitGuard, AutoCloseable {
     this.binding = binding;
   }
 
+  /** Whether its statement is a whole transaction, whose commit checks all that it has read. */
+  synchronized boolean guardsAll() {
+    return binding == Binding.UNLESS_SCANNED || binding == Binding.WITH_STAND_INS;
+  }
+
   synchronized void readsAt(long statementDelta) {
     delta = delta == null ? statementDelta : delta;
   }
@@ -75,54 +96,93 @@ public final class ReadSet implements CommitGuard, AutoCloseable {
     return binding != Binding.NONE && table.id() != changed && delta != null && delta == at;
   }
 
-  /** The statement has looked up some keys. */
+  /** Where a read must be noted; null if the commit does not depend on it. */
+  private @Nullable Premises premisesOf(Reader reader, Table table, long at) {
+    if (reader != Reader.STATEMENT || table.id() == changed) {
+      return transaction.unlockedReads();
+    }
+    return binds(table, at) ? elsewhere : null;
+  }
+
+  /** Some keys have been looked up. */
   public synchronized void lookedUp(
-      Table table, long at, BytesVector keys, Supplier<Repeatable> again) {
-    transaction.lookedUp(table, keys);
-    if (binds(table, at)) {
+      Reader reader,
+      Table table,
+      long at,
+      BytesVector keys,
+      List<StoredRow> found,
+      Supplier<Repeatable> again) {
+    if (reader == Reader.STATEMENT && binds(table, at)) {
       keyCount += keys.size();
-      if (keyCount > MOST_KEYS) {
-        binding = Binding.NONE;
-        return;
-      }
-      for (int row = 0; row < keys.size(); row++) {
-        add(table, table.sharding().of(keys, row));
-      }
+      binding = keyCount > MOST_KEYS ? Binding.NONE : binding;
       note(table, again);
+    }
+    Premises premises = premisesOf(reader, table, at);
+    if (premises != null && reader == Reader.CHECK_OF_PRESENCE) {
+      // A parent that is missing fails the statement, unless no row needs it.
+      IntStream.range(0, keys.size())
+          .filter(row -> found.get(row).exists())
+          .forEach(row -> premises.addPresence(table, keys, row));
+    } else if (premises != null) {
+      premises.addKeys(table, keys);
     }
   }
 
-  /** It is about to read by a key's first columns or by an index, which may turn into a scan. */
-  public synchronized void asksForFew(Table table, long at, List<Integer> within) {
-    askedForFew.add(table.id());
-    if (binds(table, at)) {
-      within.forEach(shard -> add(table, shard));
+  /** A read by a key's first columns or by an index is about to begin. It may turn into a scan. */
+  public synchronized void asksForFew(Reader reader, Table table, long at, FewRows wanted) {
+    if (reader == Reader.STATEMENT) {
+      askedForFew.add(table.id());
     }
-    transaction.mayTakeLong();
+    Premises premises = premisesOf(reader, table, at);
+    IndexKey by = premises == null ? null : columnsFixedBy(wanted, table);
+    if (premises != null && by != null) {
+      List<Vector> values = by.columns().stream().map(wanted.values()::get).toList();
+      premises.addValues(table, wanted.shards(), by, IndexKey.hashes(values));
+    } else if (premises != null) {
+      premises.addShards(table, wanted.shards());
+    }
+    if (reader == Reader.STATEMENT && !transaction.isUnlocked()) {
+      transaction.mayTakeLong();
+    }
+  }
+
+  /** Those of the best index, or the key's first; null if equal values may hash differently. */
+  private static @Nullable IndexKey columnsFixedBy(FewRows wanted, Table table) {
+    Schema schema = table.schema();
+    return Stream.concat(
+            table.indexKeys().stream(), Stream.of(new IndexKey(schema.keyIds().subList(0, 1))))
+        .filter(key -> wanted.values().keySet().containsAll(key.columns()))
+        .filter(
+            key ->
+                key.columns().stream()
+                    .noneMatch(id -> ValueOrder.isLoose(schema.column(id).type())))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Such a read has found its rows. */
-  public synchronized void foundFew(Table table, long at, Supplier<Repeatable> again) {
-    if (binds(table, at)) {
+  public synchronized void foundFew(
+      Reader reader, Table table, long at, List<KeyedRow> found, Supplier<Repeatable> again) {
+    if (reader == Reader.STATEMENT && binds(table, at)) {
       note(table, again);
+    }
+    Premises premises = premisesOf(reader, table, at);
+    if (premises != null) {
+      found.forEach(row -> premises.addKeys(table, BytesVector.of(row.key())));
     }
   }
 
-  /** It is about to scan a shard. */
-  public synchronized void scans(Table table, long at, int shard) {
-    if (delta != null && delta == at) {
+  /** A shard is about to be scanned. */
+  public synchronized void scans(Reader reader, Table table, long at, int shard) {
+    if (reader == Reader.STATEMENT && delta != null && delta == at) {
       scanned = true;
       if (binding != Binding.WITH_STAND_INS || !askedForFew.contains(table.id())) {
         binding = Binding.NONE;
       } else if (binds(table, at)) {
-        add(table, shard);
+        elsewhere.addShards(table, List.of(shard));
       }
     }
     transaction.mayTakeLong();
-  }
-
-  private void add(Table table, int shard) {
-    shards.merge(table.id(), Shards.bit(shard), (some, others) -> some | others);
   }
 
   private void note(Table table, Supplier<Repeatable> again) {
@@ -133,19 +193,17 @@ public final class ReadSet implements CommitGuard, AutoCloseable {
 
   /** The other tables, unless it scanned any, which may take too long for their writers to wait. */
   public synchronized List<Integer> quicklyRead() {
-    return scanned ? List.of() : List.copyOf(shards.keySet());
+    return scanned ? List.of() : elsewhere.tables();
   }
 
   @Override
   public synchronized Command wrap(Command commit) {
-    return binding == Binding.NONE || delta == null || shards.isEmpty()
-        ? commit
-        : new Command.IfUnchanged(delta, new TreeMap<>(shards), commit);
+    return binding == Binding.NONE || delta == null ? commit : elsewhere.guard(delta, commit);
   }
 
   /**
-   * The catalog knows only which shards have changed. So a statement that cannot run again reads
-   * its rows once more, while their writers wait, and commits if they are the same.
+   * Of a staged change, the catalog knows only the shards. So a statement that cannot run again
+   * reads its rows once more, while their writers wait, and commits if they are the same.
    */
   @Override
   public synchronized boolean renew() {

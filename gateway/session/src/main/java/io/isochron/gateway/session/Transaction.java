@@ -15,6 +15,7 @@ import io.isochron.coordinator.write.AutocommitWrite;
 import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.coordinator.write.CommitGuard;
 import io.isochron.coordinator.write.FinalRows;
+import io.isochron.coordinator.write.Premises;
 import io.isochron.coordinator.write.StagedRows;
 import io.isochron.coordinator.write.TableQueues;
 import io.isochron.coordinator.write.WholeRows;
@@ -494,9 +495,11 @@ public final class Transaction {
 
   /** Those changes, from memory if they all fit there. */
   StagedRows stagedRows(Table table, Function<Table, WholeRows> rules) {
-    return overlay().isComplete(table.id())
-        ? overlay().of(table)
-        : requireNonNull(write).staged(table, rules);
+    if (overlay().isComplete(table.id())) {
+      return overlay().of(table);
+    }
+    takeLock();
+    return requireNonNull(write).staged(table, rules);
   }
 
   /** Refuses unless the settings allow changes. */
@@ -570,8 +573,22 @@ public final class Transaction {
   /** A statement without the lock runs again if others change these rows first. */
   public void lookedUp(Table table, BytesVector keys) {
     if (unlocked != null) {
-      unlocked.hasRead(table, keys);
+      unlocked.premises().addKeys(table, keys);
     }
+  }
+
+  /** Where its statement notes what only the lock would have kept still; null if it has that. */
+  @Nullable Premises unlockedReads() {
+    AutocommitWrite lone = unlocked;
+    return lone == null || lone.hasOpened() ? null : lone.premises();
+  }
+
+  /**
+   * The state in which constraints are checked. Without the lock, all checks keep to the one that
+   * the commit is held against, or one might find a row that another had not.
+   */
+  public CatalogState stateForChecks() {
+    return unlocked == null || unlocked.hasOpened() ? cluster.catalog().state() : unlocked.known();
   }
 
   /** Takes the lock that its write has so far done without, if any. */
@@ -829,7 +846,9 @@ public final class Transaction {
   }
 
   private Write claim(List<Integer> tables, boolean shared, Settings settings) {
-    return claim(tables, snapshot, shared, settings);
+    // The actions of a foreign key go by the latest rows, so only other reads need the delta.
+    ReadSet reads = readSet;
+    return claim(tables, reads != null && reads.guardsAll() ? null : snapshot, shared, settings);
   }
 
   private Write claim(

@@ -1,5 +1,6 @@
 package io.isochron.torture.clients;
 
+import io.isochron.testkit.contention.Contest;
 import io.isochron.testkit.batching.Batcher;
 import io.isochron.testkit.reshaping.Logbook;
 import io.isochron.testkit.reshaping.Notary;
@@ -88,6 +89,15 @@ public final class Traffic implements AutoCloseable {
     Traffic traffic = new Traffic();
     IntStream.range(0, 2).forEach(i -> traffic.start(new Writer(trial, random.split(), i)));
     counter.clients(trial, random).forEach(traffic::start);
+    return traffic;
+  }
+
+  /** A writer, and many clients that compete for a few rows. */
+  public static Traffic contention(Trial trial, SplittableRandom random, Contest contest) {
+    Traffic traffic = new Traffic();
+    traffic.start(new Writer(trial, random.split(), 0));
+    IntStream.range(0, 24)
+        .forEach(i -> traffic.start(new Contending(trial, random.split(), i, contest)));
     return traffic;
   }
 
