@@ -86,6 +86,11 @@ public interface Catalog {
     return null;
   }
 
+  /** The same for {@link #fresh}. It does not show that the catalog could still commit. */
+  default @Nullable CatalogState whollyFreshNow() {
+    return null;
+  }
+
   /**
    * A state in which a table reads as in the latest, if this node holds a lease on it and clocks
    * behave; else null. It may lack commits to other tables. Does not block.

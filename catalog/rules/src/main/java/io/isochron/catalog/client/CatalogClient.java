@@ -321,6 +321,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   }
 
   @Override
+  public @Nullable CatalogState whollyFreshNow() {
+    return freshReads.whollyFreshNow();
+  }
+
+  @Override
   public @Nullable CatalogState leased(int table) {
     return leases.stateFor(table);
   }

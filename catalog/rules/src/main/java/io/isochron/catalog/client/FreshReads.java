@@ -149,12 +149,19 @@ final class FreshReads {
   }
 
   @Nullable CatalogState freshNow() {
-    long readIndex = freshness.readIndexNow();
-    if (readIndex == Freshness.UNKNOWN) {
+    return stateAt(freshness.readIndexNow());
+  }
+
+  @Nullable CatalogState whollyFreshNow() {
+    return stateAt(freshness.indexNow());
+  }
+
+  private @Nullable CatalogState stateAt(long index) {
+    if (index == Freshness.UNKNOWN) {
       return null;
     }
-    CatalogState state = follower.stateKnowing(readIndex);
-    return state.index() >= readIndex ? state : null;
+    CatalogState state = follower.stateKnowing(index);
+    return state.index() >= index ? state : null;
   }
 
   private Group await(Queue queue, Duration limit) {

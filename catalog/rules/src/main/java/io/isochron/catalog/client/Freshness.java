@@ -47,6 +47,11 @@ interface Freshness {
     return UNKNOWN;
   }
 
+  /** The same for its {@link Proof#index}. */
+  default long indexNow() {
+    return UNKNOWN;
+  }
+
   /** What such a proof says has changed since a state. */
   default RecentChanges changesNow(long stateIndex) {
     return RecentChanges.ANY;

@@ -152,7 +152,10 @@ final class MajorityProbe implements Freshness {
 
   @Override
   public long readIndexNow() {
-    Nearby near = nearby;
+    return readIndexNow(nearby);
+  }
+
+  private long readIndexNow(@Nullable Nearby near) {
     if (near == null) {
       return UNKNOWN;
     }
@@ -164,6 +167,14 @@ final class MajorityProbe implements Freshness {
       Futures.bestEffort(check(), "probing beside the beacons");
     }
     return readIndex;
+  }
+
+  /** The terms are read last, since a member goes on showing what it applies once it is deposed. */
+  @Override
+  public long indexNow() {
+    Nearby near = nearby;
+    long shown = near == null ? 0 : near.quorum.leader().stateIndex();
+    return shown == 0 ? UNKNOWN : Math.max(shown, readIndexNow(near));
   }
 
   @Override

@@ -346,7 +346,15 @@ public final class SessionState {
   }
 
   CatalogState freshFromCatalog() {
-    return acceptFresh(cancellation().await(cluster.fresh(settings())));
+    CatalogState now = hasJustWritten() ? cluster.catalog().whollyFreshNow() : null;
+    return acceptFresh(now != null ? now : cancellation().await(cluster.fresh(settings())));
+  }
+
+  /** Otherwise a probe also keeps a write from being left in doubt by a catalog that is away. */
+  private boolean hasJustWritten() {
+    return transaction != null
+        && transaction.meansToWrite()
+        && (transaction.ownsWrite() || cluster.writes().isInTouch());
   }
 
   private CatalogState acceptFresh(CatalogState state) {
