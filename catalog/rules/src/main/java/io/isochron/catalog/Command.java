@@ -325,12 +325,18 @@ public sealed interface Command {
    * has changed since a delta.
    *
    * @param shards by table, a bit for each shard in which any change counts
+   * @param unheld tables that no write may hold, since it may have found a parent that this one
+   *     takes away
    */
   record IfUnchanged(
-      long since, Map<Integer, Long> shards, Command commit, @Since(5) List<RowsRead> rows)
+      long since,
+      Map<Integer, Long> shards,
+      Command commit,
+      @Since(5) List<RowsRead> rows,
+      @Since(5) List<Integer> unheld)
       implements Command {
     public IfUnchanged(long since, Map<Integer, Long> shards, Command commit) {
-      this(since, shards, commit, List.of());
+      this(since, shards, commit, List.of(), List.of());
     }
   }
 

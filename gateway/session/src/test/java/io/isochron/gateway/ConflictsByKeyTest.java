@@ -28,6 +28,7 @@ class ConflictsByKeyTest extends GatewayTest {
   void createChild() throws SQLException {
     one.run(
         "CREATE TABLE #_c (k INT PRIMARY KEY, code TEXT UNIQUE, parent BIGINT REFERENCES #, n INT) WITH (shards = 1)");
+    one.run("CREATE INDEX ON #_c (parent)");
     one.run("INSERT INTO #_c VALUES (1, 'a', 1, 0), (2, 'b', 1, 0)");
     one.run("SELECT await_applied(read_delta())");
   }
@@ -56,6 +57,7 @@ class ConflictsByKeyTest extends GatewayTest {
           UPDATE #_c SET code = 'c' WHERE k = 1                        | UPDATE #_c SET code = 'd' WHERE k = 2
           UPDATE #_c SET n = 1 WHERE code = 'a'                        | UPDATE #_c SET n = 1 WHERE code = 'b'
           DELETE FROM #_c WHERE k = 1                                  | DELETE FROM #_c WHERE k = 2
+          DELETE FROM # WHERE id = 2                                   | INSERT INTO #_c VALUES (3, 'c', 1, 0)
           UPDATE # SET n = 1 WHERE id = 1                              | INSERT INTO #_c VALUES (3, 'c', 1, 0)
           """)
   void otherRowsOfTheSameShardAreNoObstacle(String statement, String other) throws SQLException {
@@ -97,6 +99,14 @@ class ConflictsByKeyTest extends GatewayTest {
     overtakeBy("INSERT INTO #_d VALUES (1, 2)");
     one.run("UPDATE # SET id = 3 WHERE id = 2");
     assertThat(two.run("SELECT parent FROM #_d")).isEqualTo("3");
+  }
+
+  @Test
+  void aParentStaysWhileAnOpenWriteOfTheChildMayHaveFoundIt() throws SQLException {
+    overtakeBy("BEGIN; INSERT INTO #_c VALUES (3, 'c', 2, 0)");
+    one.refuses(SqlState.TABLE_BUSY, "DELETE FROM # WHERE id = 2");
+    two.run("COMMIT");
+    assertThat(two.run("SELECT count(*) FROM # WHERE id = 2")).isEqualTo("1");
   }
 
   @Test

@@ -30,7 +30,8 @@ class ContentionAgreementTest extends GatewayTest {
       """
       CREATE TABLE #_p (k INT PRIMARY KEY, name INT UNIQUE, n INT);
       CREATE TABLE #_c (k INT PRIMARY KEY, code INT, n INT, parent INT REFERENCES #_p ON DELETE CASCADE,
-        named INT REFERENCES #_p (name) ON UPDATE CASCADE ON DELETE SET NULL, UNIQUE (code, parent))""";
+        named INT REFERENCES #_p (name) ON UPDATE CASCADE ON DELETE SET NULL, UNIQUE (code, parent));
+      CREATE INDEX ON #_c (parent); CREATE INDEX ON #_c (named)""";
 
   private record Answered(String sql, String answer) {}
 

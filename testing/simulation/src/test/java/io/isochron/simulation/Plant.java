@@ -421,9 +421,13 @@ enum Plant {
     return switch (command) {
       case Command.CommitEach(var commits) ->
           new Command.CommitEach(commits.stream().map(it -> withReads(it, isKept)).toList());
-      case Command.IfUnchanged(var since, var shards, var commit, var rows) ->
+      case Command.IfUnchanged(var since, var shards, var commit, var rows, var unheld) ->
           new Command.IfUnchanged(
-              since, shards, withReads(commit, isKept), rows.stream().filter(isKept).toList());
+              since,
+              shards,
+              withReads(commit, isKept),
+              rows.stream().filter(isKept).toList(),
+              unheld);
       default -> command;
     };
   }

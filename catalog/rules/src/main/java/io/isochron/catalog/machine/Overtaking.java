@@ -40,6 +40,9 @@ final class Overtaking {
     for (Command.RowsRead rows : reads.rows()) {
       require(draft, rows.table(), reads.since(), it -> it.ofRows(rows));
     }
+    for (int id : reads.unheld()) {
+      require(draft, id, reads.since(), it -> it.table.lockedBy() != 0 || it.ofShards(0));
+    }
   }
 
   private static void require(Draft draft, int id, long since, Predicate<Overtaking> isOvertaken) {

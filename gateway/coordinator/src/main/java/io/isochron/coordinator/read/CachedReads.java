@@ -1,5 +1,6 @@
 package io.isochron.coordinator.read;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -103,16 +104,16 @@ public final class CachedReads {
   }
 
   /**
-   * The rows of some keys, with null for each that no copy on this machine has in shared memory.
-   * They take no more room than a light reply.
+   * By their places, the rows of those keys that a copy on this machine has in shared memory. They
+   * take no more room than a light reply.
    */
-  public List<@Nullable StoredRow> inPlace(
+  public Map<Integer, StoredRow> inPlace(
       Table table, long delta, BytesVector keys, ReadOptions options) {
-    List<@Nullable StoredRow> rows = new ArrayList<>(Collections.nCopies(keys.size(), null));
     if (bypasses(table, delta, options)) {
-      return rows;
+      return Map.of();
     }
     noteTable(table);
+    Map<Integer, StoredRow> rows = HashMap.newHashMap(keys.size());
     List<Backfill> backfills = table.backfillsAt(delta);
     long room = ReplyRoom.LIGHT.mostBytes();
     for (int at = 0; at < keys.size() && room > 0; at++) {
@@ -120,10 +121,12 @@ public final class CachedReads {
       StoredRow stored = local.find(table, shard, delta, keys.get(at), changes);
       if (stored == null) {
         local.missed(table, shard, delta);
-      } else {
-        StoredRow row = Backfill.fill(stored, backfills);
-        room -= row.values().length;
-        rows.set(at, room > 0 ? row : null);
+        continue;
+      }
+      StoredRow row = Backfill.fill(stored, backfills);
+      room -= row.values().length;
+      if (room > 0) {
+        rows.put(at, row);
       }
     }
     return rows;

@@ -87,6 +87,10 @@ public final class AutocommitWrite {
     };
   }
 
+  public int table() {
+    return table;
+  }
+
   /** The state that it works from. */
   public CatalogState known() {
     return known;
@@ -95,6 +99,18 @@ public final class AutocommitWrite {
   /** For what its statement reads of its own table, and what its constraints read of any. */
   public Premises premises() {
     return premises;
+  }
+
+  /**
+   * Tries to do without the lock of a table whose rows may refer to what its statement takes away.
+   * If so, it can no longer be opened, and its statement must run again to take both.
+   */
+  public boolean sparesChild(int child) {
+    boolean spares = opened == null && Format.written() >= 5 && !writes.queues().isContended(child);
+    if (spares) {
+      premises.addUnheld(child);
+    }
+    return spares;
   }
 
   /** Has its commit refused at once if another statement has the turn for a key that it read. */
@@ -115,6 +131,10 @@ public final class AutocommitWrite {
   private Write open(@Nullable String label) {
     requireRunning();
     neededLock = true;
+    if (premises.hasUnheld()) {
+      throw SqlState.TABLE_BUSY.error(
+          "the statement needs the tables that refer to its own; retry");
+    }
     if (turns != null) {
       turns.close();
     }

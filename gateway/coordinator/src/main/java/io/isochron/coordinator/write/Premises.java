@@ -33,6 +33,8 @@ public final class Premises {
   private final Map<Integer, Long> wholeShards = new TreeMap<>();
   private final Map<Way, Sought> rows = new LinkedHashMap<>();
 
+  private final SortedSet<Integer> unheld = new TreeSet<>();
+
   /** The catalog of an earlier version compares only shards. */
   private int room = Format.written() >= 5 ? MOST_HASHES : 0;
 
@@ -66,6 +68,15 @@ public final class Premises {
   /** All the rows of some shards. */
   public synchronized void addShards(Table table, List<Integer> shards) {
     addShards(table.id(), bits(shards));
+  }
+
+  /** That no write holds a table. It needs version 5. */
+  synchronized void addUnheld(int table) {
+    unheld.add(table);
+  }
+
+  synchronized boolean hasUnheld() {
+    return !unheld.isEmpty();
   }
 
   private static long bits(List<Integer> shards) {
@@ -104,7 +115,7 @@ public final class Premises {
 
   /** A command that runs another only if these rows are as they were at a delta. */
   public synchronized Command guard(long since, Command commit) {
-    if (wholeShards.isEmpty() && rows.isEmpty()) {
+    if (wholeShards.isEmpty() && rows.isEmpty() && unheld.isEmpty()) {
       return commit;
     }
     List<Command.RowsRead> reads = new ArrayList<>();
@@ -117,6 +128,7 @@ public final class Premises {
                     way.by,
                     way.onlyPresence,
                     sought.hashes.stream().mapToLong(it -> it).toArray())));
-    return new Command.IfUnchanged(since, new TreeMap<>(wholeShards), commit, reads);
+    return new Command.IfUnchanged(
+        since, new TreeMap<>(wholeShards), commit, reads, List.copyOf(unheld));
   }
 }

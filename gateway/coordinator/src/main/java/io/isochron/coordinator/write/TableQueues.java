@@ -125,7 +125,8 @@ public final class TableQueues {
         : state.table(name, state.lastDelta()).or(() -> state.table(name, askedAt)).orElse(null);
   }
 
-  private synchronized boolean isContended(int table) {
+  /** Whether a write holds a table, or one of this gateway waits for it. */
+  synchronized boolean isContended(int table) {
     return queues.containsKey(table) || holder(table) != null;
   }
 

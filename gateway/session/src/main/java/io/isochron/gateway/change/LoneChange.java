@@ -2,7 +2,6 @@ package io.isochron.gateway.change;
 
 import io.isochron.catalog.machine.NameLocks;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Reference;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
@@ -189,7 +188,6 @@ public final class LoneChange {
     CatalogState known = guessing ? session.cluster().catalog().state() : session.fresh();
     Table table = ReadRules.latest(known, session.searchPath(), statement.table());
     if (session.cluster().writes().queues().isHeldForLong(table.id())
-        || takesChildren(table, known)
         || !known.rights(session.user()).has(Right.WRITE, Securable.table(table.id()))) {
       return null;
     }
@@ -204,12 +202,6 @@ public final class LoneChange {
         guessing ? snapshot : snapshot.knowing(known),
         parameters,
         planner);
-  }
-
-  /** Whether it will need the tables that refer to its own, and so had better begin with that. */
-  private boolean takesChildren(Table table, CatalogState state) {
-    return statement.verb() == Statement.Verb.DELETE
-        && !Reference.to(table.id(), state.tables().values()).isEmpty();
   }
 
   private boolean mayOnlyAddKeys() {

@@ -108,7 +108,7 @@ public final class Checks {
   }
 
   /**
-   * Takes a foreign key's table for a write that holds its parent. Others could change that table
+   * Holds a foreign key's table for a write that changes its parent. Others could change that table
    * until then, so this returns the key as it is now, or nothing if it has been dropped.
    */
   public static Optional<Reference> lockChild(
@@ -120,7 +120,7 @@ public final class Checks {
       Predicate<Reference> isSame = it -> it.child().id() == child.id();
       try {
         if (known(session).stored(child) != null) {
-          session.transaction().lockAsItIs(child.id(), session.settings());
+          session.transaction().holdChild(child.id(), session.settings());
         }
       } catch (IsochronException e) {
         if (e.state() != SqlState.UNDEFINED_TABLE || now.get().filter(isSame).isPresent()) {
@@ -136,7 +136,7 @@ public final class Checks {
   }
 
   private static CatalogView known(SessionState session) {
-    return session.definitions().over(session.cluster().catalog().state());
+    return session.definitions().over(session.transaction().stateForChecks());
   }
 
   private static void run(SessionState session, Item item, ValueSet values) {

@@ -150,15 +150,18 @@ public record TableAccess(
 
   /** A change waits for each lookup, so nodes are asked only for what is not in shared memory. */
   private List<StoredRow> findForChange(BytesVector keys) {
-    List<@Nullable StoredRow> here =
+    Map<Integer, StoredRow> here =
         session.cluster().reads().cached().inPlace(table, last, keys, options);
-    Selection elsewhere = new Selection(keys.size()).keep(row -> here.get(row) == null);
+    Selection elsewhere = new Selection(keys.size()).keep(row -> !here.containsKey(row));
     Iterator<StoredRow> asked =
         elsewhere.size() == 0
             ? Collections.emptyIterator()
             : ask((BytesVector) elsewhere.of(keys)).iterator();
     List<StoredRow> rows = new ArrayList<>(keys.size());
-    here.forEach(row -> rows.add(row != null ? row : asked.next()));
+    for (int row = 0; row < keys.size(); row++) {
+      StoredRow found = here.get(row);
+      rows.add(found != null ? found : asked.next());
+    }
     return rows;
   }
 

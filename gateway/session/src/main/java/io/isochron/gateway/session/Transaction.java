@@ -696,7 +696,7 @@ public final class Transaction {
       readSet = new ReadSet(this, table, ReadSet.Binding.NONE);
     }
     changesRows = true;
-    if (unlocked != null) {
+    if (unlocked != null && unlocked.table() == table) {
       return unlocked.stream();
     }
     if (!joins(settings)) {
@@ -842,6 +842,13 @@ public final class Transaction {
       if (snapshot != null) {
         holder.deferCheck(table);
       }
+    }
+  }
+
+  /** Keeps others from giving a table rows that refer to what its statement takes from a parent. */
+  public void holdChild(int table, Settings settings) {
+    if (unlocked == null || !unlocked.sparesChild(table)) {
+      lockAsItIs(table, settings);
     }
   }
 

@@ -49,6 +49,7 @@ public final class Contest {
         CREATE TABLE IF NOT EXISTS contest_items (
           k BIGINT PRIMARY KEY, n BIGINT, mark BIGINT, code BIGINT UNIQUE,
           parent BIGINT REFERENCES contest_parents ON DELETE CASCADE) WITH (shards = 4);
+        CREATE INDEX IF NOT EXISTS contest_children ON contest_items (parent);
         CREATE TABLE IF NOT EXISTS contest_notes (id BIGSERIAL PRIMARY KEY, mark BIGINT)""");
   }
 
