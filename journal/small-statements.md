@@ -1,5 +1,7 @@
 # Small statements that pass each other
 
+[conflicts-by-key.md](conflicts-by-key.md) has since replaced the check by shard.
+
 Eight connections changing random rows of one table got 55P03 for 85% of their statements: a statement committed only if nobody had changed
 the table since it began.
 

@@ -1,6 +1,5 @@
 package io.isochron.coordinator.read;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -23,7 +22,7 @@ import io.isochron.nodeapi.Peers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
