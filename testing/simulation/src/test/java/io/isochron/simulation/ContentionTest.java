@@ -56,6 +56,12 @@ class ContentionTest {
     world.run(Duration.ofHours(1), clock -> play(cluster, clock));
   }
 
+  private static SqlClient sendingLoneStatements(Sessions sessions) {
+    SqlClient client = new SqlClient(sessions);
+    client.syncsNext = true;
+    return client;
+  }
+
   private static void play(SimCluster cluster, Scheduler clock) {
     cluster.nodes.forEach(cluster::start);
     Faults faults = new Faults(cluster, clock);
@@ -67,7 +73,7 @@ class ContentionTest {
     Contest contest = new Contest();
     List<Contender> clients =
         IntStream.range(0, CLIENTS)
-            .mapToObj(_ -> new SimLink(sessions, clock, new SqlClient(sessions).ofLoneStatements()))
+            .mapToObj(_ -> new SimLink(sessions, clock, sendingLoneStatements(sessions)))
             .map(link -> new Contender(contest, link, cluster.world.random()))
             .toList();
     Deadline deadline = clock.deadline(Duration.ofMinutes(5));

@@ -39,24 +39,12 @@ import java.util.StringJoiner;
 final class SqlClient implements Client {
   private final Sessions sessions;
   private final PlanCache plans = new PlanCache();
-  private boolean syncsNext;
 
   /** Whether each statement is the last of its transaction, as far as the protocol would tell. */
   boolean syncsNext;
 
   SqlClient(Sessions sessions) {
     this.sessions = sessions;
-  }
-
-  /** From now on it sends no query of several statements, and no batch outside a block. */
-  SqlClient ofLoneStatements() {
-    syncsNext = true;
-    return this;
-  }
-
-  @Override
-  public boolean syncsNext() {
-    return syncsNext;
   }
 
   /** Runs a simple query on a new session, and gives its last rows as COPY would write them. */
