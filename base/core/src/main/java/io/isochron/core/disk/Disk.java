@@ -15,6 +15,9 @@ import java.util.function.Consumer;
  * other failure, a failed sync above all, is an {@code UncheckedIOException} and stops the node.
  */
 public interface Disk {
+  /** How much a sync in steps writes at a time. */
+  int STEP_BYTES = 4 << 20;
+
   /** The cluster that this disk belongs to. Every file's header carries it. */
   UUID clusterId();
 
@@ -92,6 +95,14 @@ public interface Disk {
 
     /** Makes durable what has been appended to this file, even if its writer has closed. */
     void sync();
+
+    /**
+     * The same, a little at a time and passing a yield point before each step, so that no other
+     * sync queues behind a large file.
+     */
+    default void syncInSteps() {
+      sync();
+    }
 
     @Override
     void close();

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe. Readers take no lock.
  */
 final class HeldFile {
-  /** A sync writes this much at a time, so that another sync never queues behind more. */
-  private static final int STEP_BYTES = 4 << 20;
-
   private final Disk below;
   private final String name;
   private final Pages pool;
@@ -150,14 +147,18 @@ final class HeldFile {
   }
 
   private void sync() {
-    if (size > STEP_BYTES && pages != null) {
+    boolean isLarge = size > Disk.STEP_BYTES && pages != null;
+    if (isLarge) {
+      YieldPoint.pass();
       Locks.holding(syncing, () -> Locks.holding(changing, () -> writeOut(true)));
       pool.prepare(size);
     }
     writeOut();
     Disk.Input file = written;
-    if (file != null) {
+    if (file != null && isLarge) {
       file.sync();
+    } else if (file != null) {
+      file.syncInSteps();
     }
   }
 
@@ -174,7 +175,7 @@ final class HeldFile {
         int length = (int) Math.min(buffer.length, size - at);
         read(at, buffer, 0, length);
         out.append(buffer, 0, length);
-        if (inSteps && (at + length) % STEP_BYTES == 0) {
+        if (inSteps && (at + length) % Disk.STEP_BYTES == 0) {
           out.sync();
           YieldPoint.pass();
         }

@@ -2,6 +2,7 @@ package io.isochron.core.disk;
 
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Linux;
+import io.isochron.core.run.YieldPoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class LocalDisk implements Disk {
   /** The JDK copies through a native buffer of each call's size, and keeps one for each thread. */
   private static final int MOST_BYTES_A_CALL = 1 << 20;
+
+  /** Less than this holds up no other sync for long. */
+  private static final int LEAST_STEP_BYTES = 1 << 20;
 
   private static final Descriptors FILES = Descriptors.OF_PROCESS;
 
@@ -295,6 +299,21 @@ public final class LocalDisk implements Disk {
       } finally {
         file.release();
       }
+    }
+
+    @Override
+    public void syncInSteps() {
+      long size = size();
+      for (long at = 0; Linux.IS_RUNNING && size - at > LEAST_STEP_BYTES; at += STEP_BYTES) {
+        YieldPoint.pass();
+        try {
+          Linux.writeCachedPages(file.path(), at, STEP_BYTES);
+        } catch (IOException e) {
+          // The system reports a failed write once, so the sync below might succeed.
+          throw new UncheckedIOException("cannot sync " + file.path(), e);
+        }
+      }
+      sync();
     }
 
     @Override

@@ -50,6 +50,7 @@ public final class Linux {
   private static final int READ_ONLY = 0;
   private static final int FADV_WILLNEED = 3;
   private static final int FADV_DONTNEED = 4;
+  private static final int WRITE_AND_WAIT = 7;
   private static final int MADV_REMOVE = 9;
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_POPULATE_WRITE = 23;
@@ -89,6 +90,26 @@ public final class Linux {
   private static final class Affinity {
     static final MethodHandle GET = function("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
     static final MethodHandle SET = function("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+  }
+
+  private static final class Ranges {
+    static final long ERROR_AT =
+        Linker.Option.captureStateLayout()
+            .byteOffset(MemoryLayout.PathElement.groupElement("errno"));
+
+    static final @Nullable MethodHandle SYNC =
+        Linker.nativeLinker()
+            .defaultLookup()
+            .find("sync_file_range")
+            .map(
+                address ->
+                    Linker.nativeLinker()
+                        .downcallHandle(
+                            address,
+                            FunctionDescriptor.of(
+                                JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT),
+                            Linker.Option.captureCallState("errno")))
+            .orElse(null);
   }
 
   static MethodHandle function(String name, MemoryLayout... arguments) {
@@ -144,6 +165,32 @@ public final class Linux {
   /** Begins to read just this part of a file into the cache. */
   public static boolean prefetch(Path file, long position, long length) {
     return advise(file, position, length, FADV_WILLNEED);
+  }
+
+  /**
+   * Writes part of a file from the cache to its device, and waits. That does not make it durable.
+   * It does nothing where the system cannot do this.
+   *
+   * @throws IOException if the write failed
+   */
+  public static void writeCachedPages(Path file, long position, long length) throws IOException {
+    MethodHandle sync = Ranges.SYNC;
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor =
+          sync == null ? -1 : (int) invoke(C.OPEN, arena.allocateFrom(file.toString()), READ_ONLY);
+      if (sync == null || descriptor < 0) {
+        return;
+      }
+      MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
+      boolean isWritten = call(sync, state, descriptor, position, length, WRITE_AND_WAIT);
+      int error = state.get(JAVA_INT, Ranges.ERROR_AT);
+      // Asking to do nothing reports no write's error, and so fails only if the call is not there.
+      boolean hasFailed = !isWritten && call(sync, state, descriptor, position, length, 0);
+      close(descriptor);
+      if (hasFailed) {
+        throw new IOException("writing failed with error " + error);
+      }
+    }
   }
 
   private static boolean advise(Path file, long position, long length, int advice) {

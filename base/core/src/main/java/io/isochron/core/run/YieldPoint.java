@@ -8,6 +8,7 @@ import java.util.function.Supplier;
  */
 public final class YieldPoint {
   private static final ScopedValue<Runnable> GIVE_WAY = ScopedValue.newInstance();
+  private static final ScopedValue<Boolean> HURRY = ScopedValue.newInstance();
 
   private YieldPoint() {}
 
@@ -26,6 +27,16 @@ public final class YieldPoint {
   public static <T> Supplier<T> inheriting(Supplier<T> work) {
     Runnable giveWay = current();
     return () -> with(giveWay, work);
+  }
+
+  /** Runs work that others wait for, whatever it is part of. */
+  public static <T> T inAHurry(Supplier<T> work) {
+    return ScopedValue.where(HURRY, true).call(work::get);
+  }
+
+  /** Whether the caller should be held back only where it must be. */
+  public static boolean isInAHurry() {
+    return HURRY.isBound();
   }
 
   /** May block. */

@@ -3,6 +3,8 @@ package io.isochron.core.disk;
 import static io.isochron.core.batch.RandomVectors.forSeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.YieldPoint;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +40,27 @@ class WriteBackDiskTest {
     }
     try (Disk.Input in = below.open("a")) {
       assertThat(whole(in)).isEqualTo(content);
+    }
+  }
+
+  @Test
+  void aLargeFileIsSyncedInStepsWhetherOrNotItFitsInMemory() {
+    byte[] content = new byte[3 * Disk.STEP_BYTES + 100];
+    Arrays.fill(content, (byte) 7);
+    for (long memory : new long[] {0, 1 << 20, 64 << 20}) {
+      Disk below = new LocalDisk(folder.resolve("" + memory), UUID.randomUUID());
+      Disk disk = WriteBackDisk.over(below, memory);
+      try (Disk.Output out = disk.create("a")) {
+        out.append(content, 0, content.length);
+      }
+      AtomicInteger steps = new AtomicInteger();
+      try (Disk.Input in = disk.open("a")) {
+        YieldPoint.with(steps::incrementAndGet, Futures.asSupplier(in::syncInSteps));
+      }
+      assertThat(steps).hasValueBetween(3, 4);
+      try (Disk.Input in = below.open("a")) {
+        assertThat(Arrays.mismatch(whole(in), content)).isNegative();
+      }
     }
   }
 

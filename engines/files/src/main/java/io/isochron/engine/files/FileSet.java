@@ -125,7 +125,7 @@ public final class FileSet<M> {
     for (long number : named) {
       if (!synced.contains(number)) {
         try (Disk.Input file = folder.open(name(number))) {
-          file.sync();
+          file.syncInSteps();
         }
       }
     }

@@ -6,6 +6,7 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.FoundRows;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.YieldPoint;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Copy;
 import io.isochron.engine.MappedCopy;
@@ -213,7 +214,9 @@ final class MemoryCopy implements Copy {
 
   @Override
   public boolean maintain() {
-    boolean inMemory = resident.isEvicted() ? tryToReturn() : resident.merge(upkeepPolicy());
+    // Applies wait for a load, and evict copies for the memory that a merge would free.
+    boolean inMemory =
+        resident.isEvicted() || isShort() ? YieldPoint.inAHurry(this::tidyMemory) : tidyMemory();
     if (resident.isEvicted()) {
       hot.resize();
     } else {
@@ -225,6 +228,10 @@ final class MemoryCopy implements Copy {
       // A write then finds its pages ready, which in a virtual machine can halve its time.
     }
     return more;
+  }
+
+  private boolean tidyMemory() {
+    return resident.isEvicted() ? tryToReturn() : resident.merge(upkeepPolicy());
   }
 
   private MergePolicy upkeepPolicy() {

@@ -9,24 +9,29 @@ import io.isochron.core.run.YieldPoint;
 import io.isochron.host.stage.BulkWrites;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
 
 /**
  * Fits a node's checkpoints and merges in between large writes. While those flow, one merge runs at
- * a time, and one checkpoint, at a pace that follows the backlog and pausing while a commit needs
- * the disk. Work that falls behind all the same gets more turns, at the writes' cost. Thread-safe.
+ * a time, and one checkpoint, and both pause for a write. The further work falls behind, the
+ * shorter its pauses, so that no write meets a sudden flood. Thread-safe.
  */
 public final class UpkeepPacer {
-  /** Work that has waited this long no longer gives way. */
+  /** Work that has waited this long is overdue, and after twice as long it no longer gives way. */
   static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** A checkpoint that has begun holds its copy's files, so it takes a step at least this often. */
   static final Duration LONGEST_YIELD = Duration.ofSeconds(1);
 
+  /** Beside a write, a merge rests up to so many times as long as it works. */
+  private static final int MOST_REST = 3;
+
   private static final Duration GLANCE = Duration.ofMillis(10);
-  private static final int OVERDUE_AT_ONCE = 3;
+  private static final int URGENT_AT_ONCE = 3;
 
   private final Scheduler scheduler;
   private final BulkWrites writes;
@@ -48,43 +53,68 @@ public final class UpkeepPacer {
   /** Runs a checkpoint in its turn. At each yield point it leaves the disk to a commit. */
   void checkpoint(Runnable work) {
     Deadline overdue = scheduler.deadline(PATIENCE);
-    BooleanSupplier isUrgent =
-        () ->
-            overdue.hasPassed()
-                || writes.backlog() > BulkWrites.STEADY_BACKLOG
-                || !hasRoom.getAsBoolean();
+    Deadline latest = scheduler.deadline(PATIENCE.multipliedBy(2));
+    DoubleSupplier slack =
+        () -> Math.min(slackUntil(latest), 2 - 2 * writes.backlog() / BulkWrites.STEADY_BACKLOG);
     Runnable giveWay =
         () -> {
-          Deadline nextStep = scheduler.deadline(LONGEST_YIELD);
-          while (writes.awaitsDisk() && !isUrgent.getAsBoolean() && !nextStep.hasPassed()) {
-            scheduler.sleep(GLANCE);
-          }
+          double left = Math.max(0, slack.getAsDouble());
+          pauseWhile(writes::awaitsDisk, LONGEST_YIELD.toNanos() * left * left);
         };
     checkpoints.run(
         () -> {
-          if (isUrgent.getAsBoolean()) {
-            return OVERDUE_AT_ONCE;
+          if (slack.getAsDouble() <= 0) {
+            return URGENT_AT_ONCE;
           }
-          return writes.awaitsDisk() || !writes.allowsCheckpoint() ? 0 : 1;
+          boolean isBehind = writes.allowsCheckpoint();
+          boolean isLate = overdue.hasPassed() && checkpoints.mustBeginOneToEndBy(latest);
+          return isLate || isBehind && !writes.awaitsDisk() ? 1 : 0;
         },
         () -> YieldPoint.with(giveWay, Futures.asSupplier(work)));
   }
 
   /**
-   * Runs a merge in its turn. It begins between two writes if it can, when cores are idle. It does
-   * not pause for the next one, whose apply may need what it holds.
+   * Runs a merge in its turn. It begins between two writes if it can, when cores are idle, and
+   * slows down for the next one. It never stops, since an apply may need what it holds.
    */
   void merge(Runnable work) {
-    Deadline overdue = scheduler.deadline(PATIENCE);
     Deadline forAGap = scheduler.deadline(PATIENCE.dividedBy(3));
+    Deadline latest = scheduler.deadline(PATIENCE.multipliedBy(2));
+    AtomicLong workingSince = new AtomicLong();
+    Runnable giveWay =
+        () -> {
+          long worked = scheduler.nanoTime() - workingSince.get();
+          if (worked >= GLANCE.toNanos() && !YieldPoint.isInAHurry()) {
+            double rest = (double) worked * MOST_REST * slackUntil(latest);
+            pauseWhile(writes::hasOneInHand, Math.min(rest, (double) LONGEST_YIELD.toNanos()));
+            workingSince.set(scheduler.nanoTime());
+          }
+        };
     merges.run(
         () -> {
-          if (overdue.hasPassed()) {
-            return OVERDUE_AT_ONCE;
+          if (latest.hasPassed()) {
+            return URGENT_AT_ONCE;
           }
           return writes.hasOneInHand() && !forAGap.hasPassed() ? 0 : 1;
         },
-        work);
+        () -> {
+          workingSince.set(scheduler.nanoTime());
+          YieldPoint.with(giveWay, Futures.asSupplier(work));
+        });
+  }
+
+  /** 1 until work is overdue, and then falling to 0. It is 0 while the disk is short of room. */
+  private double slackUntil(Deadline latest) {
+    return hasRoom.getAsBoolean()
+        ? (double) latest.remainingUpTo(PATIENCE).toNanos() / PATIENCE.toNanos()
+        : 0;
+  }
+
+  private void pauseWhile(BooleanSupplier isInTheWay, double mostNanos) {
+    Deadline end = scheduler.deadline(Duration.ofNanos((long) mostNanos));
+    while (isInTheWay.getAsBoolean() && !end.hasPassed()) {
+      scheduler.sleep(end.remainingUpTo(GLANCE));
+    }
   }
 
   /**
@@ -99,17 +129,29 @@ public final class UpkeepPacer {
     /** Held by the first in line. */
     private final ReentrantLock first = new ReentrantLock(true);
 
+    private final AtomicInteger waiting = new AtomicInteger();
     private final AtomicInteger running = new AtomicInteger();
     private final Signal finished = new Signal();
+    private volatile long lastBegunAt;
+
+    /** Whether the next must begin now, for all that wait to begin at even gaps by some time. */
+    boolean mustBeginOneToEndBy(Deadline end) {
+      return scheduler.nanoTime() - lastBegunAt >= end.remaining().toNanos() / waiting.get();
+    }
 
     void run(IntSupplier limit, Runnable work) {
       BooleanSupplier mayStart = () -> !writes.areFlowing() || running.get() < limit.getAsInt();
+      if (waiting.getAndIncrement() == 0) {
+        lastBegunAt = scheduler.nanoTime();
+      }
       Locks.holding(
           first,
           () -> {
             while (!mayStart.getAsBoolean()) {
               finished.await(mayStart, scheduler.deadline(GLANCE));
             }
+            lastBegunAt = scheduler.nanoTime();
+            waiting.decrementAndGet();
             running.incrementAndGet();
           });
       try {

@@ -119,7 +119,79 @@ class UpkeepPacerTest {
           node.receiveFor(UpkeepPacer.PATIENCE.dividedBy(2));
           assertThat(node.begun).hasValue(1);
           node.receiveFor(UpkeepPacer.PATIENCE);
+          assertThat(node.begun).hasValue(2);
+          node.receiveFor(UpkeepPacer.PATIENCE.dividedBy(2).plusSeconds(1));
           assertThat(node.begun).hasValue(6);
+        });
+  }
+
+  @Test
+  void checkpointsThatAreOverdueTogetherBeginAtEvenGaps() {
+    play(
+        node -> {
+          node.writes.arrived(MESSAGE);
+          for (int copy = 0; copy < 15; copy++) {
+            node.clock.start(() -> node.pacer.checkpoint(node.begun::incrementAndGet));
+          }
+          node.receiveFor(UpkeepPacer.PATIENCE.minus(STEP));
+          assertThat(node.begun).hasValue(0);
+          for (int third = 1; third <= 3; third++) {
+            node.receiveFor(UpkeepPacer.PATIENCE.dividedBy(3));
+            assertThat(node.begun).hasValueBetween(5 * third, 5 * third + 1);
+          }
+        });
+  }
+
+  @Test
+  void aCheckpointsPausesShortenAsTheBacklogGrows() {
+    play(
+        node -> {
+          AtomicInteger steps = new AtomicInteger();
+          Runnable endless =
+              () -> {
+                while (steps.incrementAndGet() > 0) {
+                  node.clock.sleep(Duration.ofMillis(10));
+                  YieldPoint.pass();
+                }
+              };
+          node.clock.start(() -> node.pacer.checkpoint(endless));
+          node.clock.sleep(STEP);
+          node.writes.applying(BOUND * 30 / 100);
+          int before = 0;
+          for (int share = 35; share <= 60; share += 5) {
+            node.writes.applying(BOUND * 5 / 100);
+            steps.set(0);
+            node.receiveFor(Duration.ofSeconds(4));
+            assertThat(steps).hasValueGreaterThan(before);
+            assertThat(steps).hasValueLessThan(share == 35 ? 10 : 4 * before);
+            before = steps.get();
+          }
+          steps.set(Integer.MIN_VALUE);
+        });
+  }
+
+  @Test
+  void aMergeSlowsDownBesideAWriteUntilItIsLongOverdue() {
+    play(
+        node -> {
+          AtomicInteger steps = new AtomicInteger();
+          Runnable endless =
+              () -> {
+                while (steps.incrementAndGet() > 0) {
+                  node.clock.sleep(Duration.ofMillis(10));
+                  YieldPoint.pass();
+                }
+              };
+          node.clock.start(() -> node.pacer.merge(endless));
+          node.clock.sleep(Duration.ofSeconds(1));
+          int alone = steps.getAndSet(0);
+          node.receiveFor(Duration.ofSeconds(1));
+          assertThat(steps).hasValueBetween(alone / 5, alone / 3);
+          node.receiveFor(UpkeepPacer.PATIENCE.multipliedBy(2));
+          steps.set(0);
+          node.receiveFor(Duration.ofSeconds(1));
+          assertThat(steps).hasValueGreaterThan(alone * 9 / 10);
+          steps.set(Integer.MIN_VALUE);
         });
   }
 
