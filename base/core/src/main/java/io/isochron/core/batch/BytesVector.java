@@ -229,11 +229,67 @@ public final class BytesVector extends Vector {
     size += to - from;
   }
 
-  /** Lays out the offsets first, which shows how few words suffice to copy any of the values. */
   @Override
   void copyRows(Vector source, int[] rows, int from, int to) {
     BytesVector in = (BytesVector) source;
     reserve(to - from, 0);
+    int next = from;
+    if (in.data.length - in.offsets[in.size] >= SHORT) {
+      next = copyWhileShort(in, rows, copyWhileWords(in, rows, from, to), to);
+    }
+    if (next < to) {
+      copyAny(in, rows, next, to);
+    }
+  }
+
+  /** Copies rows while each is at most a word and there is room. Returns the next to copy. */
+  private int copyWhileWords(BytesVector in, int[] rows, int from, int to) {
+    byte[] bytes = in.data;
+    byte[] out = data;
+    int[] starts = in.offsets;
+    int[] ends = offsets;
+    int shift = size - from + 1;
+    int room = out.length - SHORT - Long.BYTES;
+    int i = from;
+    for (int at = ends[size]; i < to; i++) {
+      int start = starts[rows[i]];
+      int length = starts[rows[i] + 1] - start;
+      if ((Long.BYTES - length | room - at) < 0) {
+        break;
+      }
+      Bytes.setLong(out, at, Bytes.getLong(bytes, start));
+      at += length;
+      ends[shift + i] = at;
+    }
+    size += i - from;
+    return i;
+  }
+
+  /** The same while each is {@link #SHORT}. */
+  private int copyWhileShort(BytesVector in, int[] rows, int from, int to) {
+    byte[] bytes = in.data;
+    byte[] out = data;
+    int[] starts = in.offsets;
+    int[] ends = offsets;
+    int shift = size - from + 1;
+    int room = out.length - 2 * SHORT;
+    int i = from;
+    for (int at = ends[size]; i < to; i++) {
+      int start = starts[rows[i]];
+      int length = starts[rows[i] + 1] - start;
+      if ((SHORT - length | room - at) < 0) {
+        break;
+      }
+      copyShort(bytes, start, out, at);
+      at += length;
+      ends[shift + i] = at;
+    }
+    size += i - from;
+    return i;
+  }
+
+  /** Lays out the offsets first, which shows how few words suffice to copy any of the values. */
+  private void copyAny(BytesVector in, int[] rows, int from, int to) {
     int[] starts = in.offsets;
     int[] places = offsets;
     int shift = size - from;

@@ -29,6 +29,7 @@ public final class KeyMerge implements BatchCursor {
   private final BytesVector[] keys;
   private final long[] rowBytes;
   private final int[] positions;
+  private final long[][] sysFroms;
 
   /** The first eight bytes of each of its keys, as numbers that sort signed. */
   private final long[][] prefixes;
@@ -52,6 +53,7 @@ public final class KeyMerge implements BatchCursor {
     keys = new BytesVector[count];
     rowBytes = new long[count];
     positions = new int[count];
+    sysFroms = new long[count][];
     prefixes = new long[count][1];
     losers = new int[count];
     loserPrefixes = new long[count];
@@ -188,6 +190,9 @@ public final class KeyMerge implements BatchCursor {
     }
     batches[input] = batch;
     keys[input] = batch.keys();
+    if (ties == Ties.BY_SYS_FROM) {
+      sysFroms[input] = batch.longs(ColumnIds.SYS_FROM).values();
+    }
     rowBytes[input] = batch.byteSize() / batch.rows();
     if (prefixes[input].length < batch.rows()) {
       prefixes[input] = new long[batch.rows()];
@@ -217,19 +222,20 @@ public final class KeyMerge implements BatchCursor {
     return prefixes[input][positions[input]];
   }
 
+  /** For two inputs with the same prefix. */
   private boolean winsTie(int one, int other) {
     if (hasEnded(one) || hasEnded(other)) {
       return !hasEnded(one);
     }
-    int order = keys[one].compare(positions[one], keys[other], positions[other]);
+    int length = keys[one].length(positions[one]);
+    int order =
+        length <= Long.BYTES
+            ? length - keys[other].length(positions[other])
+            : keys[one].compare(positions[one], keys[other], positions[other]);
     if (order == 0 && ties == Ties.BY_SYS_FROM) {
-      order = Long.compare(sysFrom(one), sysFrom(other));
+      order = Long.compare(sysFroms[one][positions[one]], sysFroms[other][positions[other]]);
     }
     return order != 0 ? order < 0 : one < other;
-  }
-
-  private long sysFrom(int input) {
-    return batches[input].longs(ColumnIds.SYS_FROM).get(positions[input]);
   }
 
   private boolean hasEnded(int input) {

@@ -44,7 +44,7 @@ final class MergedVersions implements BatchCursor {
     for (int row = 0; row < count; row++) {
       long ends = ColumnIds.CURRENT;
       if (row + 1 < count) {
-        if (keys.prefix(row) == keys.prefix(row + 1) && keys.compare(row, keys, row + 1) == 0) {
+        if (isRepeated(keys, row)) {
           ends = since.get(row + 1);
         }
       } else if (ahead != null && keys.compare(row, ahead.keys(), 0) == 0) {
@@ -57,5 +57,11 @@ final class MergedVersions implements BatchCursor {
     return batch
         .with(ColumnIds.SYS_TO, new LongVector(sysTo, count))
         .with(Part.SINCE, new LongVector(firstSince, count));
+  }
+
+  private static boolean isRepeated(BytesVector keys, int row) {
+    return keys.prefix(row) == keys.prefix(row + 1)
+        && keys.length(row) == keys.length(row + 1)
+        && (keys.length(row) <= Long.BYTES || keys.compare(row, keys, row + 1) == 0);
   }
 }

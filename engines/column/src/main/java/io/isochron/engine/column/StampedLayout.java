@@ -78,9 +78,11 @@ final class StampedLayout implements Layout<Segment> {
       @Override
       public Picked accept(Batch changes) {
         LongVector ops = changes.longs(ColumnIds.OP);
-        return Picked.where(
+        return Picked.within(
             stamp.apply(stamper, changes).without(ColumnIds.OP),
-            row -> ops.get(row) == ColumnIds.UPSERT);
+            ops,
+            ColumnIds.UPSERT,
+            ColumnIds.UPSERT);
       }
 
       @Override

@@ -1,7 +1,9 @@
 package io.isochron.engine.columns;
 
 import io.isochron.core.batch.Batch;
-import java.util.function.IntPredicate;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Vector;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,17 +16,32 @@ public record Picked(Batch batch, long @Nullable [] bits, int count) {
     return new Picked(batch, null, batch.rows());
   }
 
-  public static Picked where(Batch batch, IntPredicate test) {
+  /** The rows whose number, of which none is negative, lies between two, both included. */
+  public static Picked within(Batch batch, LongVector numbers, long least, long most) {
+    long[] values = numbers.values();
     long[] bits = new long[Math.ceilDiv(batch.rows(), Long.SIZE)];
-    int count = 0;
     for (int i = 0; i < bits.length; i++) {
       long word = 0;
       for (int row = i * Long.SIZE, end = Math.min(batch.rows(), row + Long.SIZE);
           row < end;
           row++) {
-        word |= (test.test(row) ? 1L : 0L) << row;
+        word |= ~(values[row] - least | most - values[row]) >>> 63 << row;
       }
       bits[i] = word;
+    }
+    return of(batch, bits);
+  }
+
+  /** Those of these that are not NULL in a column. */
+  Picked withValueIn(Vector column) {
+    long[] kept = new long[Math.ceilDiv(batch.rows(), Long.SIZE)];
+    Arrays.setAll(kept, i -> column.presentBits(i * Long.SIZE) & (bits == null ? -1 : bits[i]));
+    return of(batch, kept);
+  }
+
+  private static Picked of(Batch batch, long[] bits) {
+    int count = 0;
+    for (long word : bits) {
       count += Long.bitCount(word);
     }
     return count == batch.rows() ? all(batch) : new Picked(batch, bits, count);

@@ -150,17 +150,16 @@ public final class Versions {
   /** The versions that have not ended, without SYS_TO. */
   static Picked current(Batch versions) {
     LongVector sysTo = versions.longs(ColumnIds.SYS_TO);
-    return Picked.where(
-        versions.without(ColumnIds.SYS_TO), row -> sysTo.get(row) == ColumnIds.CURRENT);
+    return Picked.within(
+        versions.without(ColumnIds.SYS_TO), sysTo, ColumnIds.CURRENT, ColumnIds.CURRENT);
   }
 
   /** The versions that ended after the floor, without any column that a layout added. */
   static Picked ended(Batch versions, long floor) {
     LongVector sysFrom = versions.longs(ColumnIds.SYS_FROM);
     LongVector sysTo = versions.longs(ColumnIds.SYS_TO);
-    return Picked.where(
-        versions.without(Layout.OWN_DELTA),
-        row ->
-            sysTo.get(row) != ColumnIds.CURRENT && sysTo.get(row) > floor && !sysFrom.isNull(row));
+    return Picked.within(
+            versions.without(Layout.OWN_DELTA), sysTo, floor + 1, ColumnIds.CURRENT - 1)
+        .withValueIn(sysFrom);
   }
 }
