@@ -273,6 +273,14 @@ public final class RowWatch implements AutoCloseable {
         });
   }
 
+  /** Whether {@link #noteChanged} can learn nothing from further rows. Once true, it stays so. */
+  boolean hasSeenEnough() {
+    return departures.isEmpty()
+        && handovers.isEmpty()
+        && references.isEmpty()
+        && written.keySet().stream().allMatch(this::isReadBack);
+  }
+
   /** Once true, it stays so. */
   private boolean isReadBack(Constraint constraint) {
     return changeCount.get() >= MANY_CHANGES && comparable.contains(constraint);

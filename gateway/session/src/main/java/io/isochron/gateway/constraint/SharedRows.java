@@ -4,12 +4,15 @@ import io.isochron.catalog.state.Reference;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.FinalRows;
 import io.isochron.coordinator.write.StagedRows;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.run.Futures;
 import io.isochron.core.schema.Constraint;
 import io.isochron.gateway.session.SessionState;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -65,21 +68,25 @@ public final class SharedRows {
             .toArray();
     try (RowWatch watch = new RowWatch(session, latest.state(), table, true)) {
       watch.seesWholeWrite();
+      boolean testsRows = isPatched && !table.schema().enforced(Constraint.Check.class).isEmpty();
+      BooleanSupplier isDone = () -> !testsRows && watch.hasSeenEnough();
       Futures.inParallel(
           session.cluster().scheduler(),
           IntStream.range(0, table.shards().size()).boxed().toList(),
           SHARDS_AT_ONCE,
-          shard ->
-              staged
-                  .changes(shard, KeyRange.ALL, valueIds)
-                  .forEach(
-                      changes -> {
-                        session.cancellation().check();
-                        if (isPatched) {
-                          watch.test(changes, (error, _) -> error);
-                        }
-                        watch.noteChanged(changes, null, latest.committed(table)::lookup);
-                      }));
+          shard -> {
+            if (!isDone.getAsBoolean()) {
+              try (BatchCursor rows = staged.changes(shard, KeyRange.ALL, valueIds)) {
+                for (Batch changes; !isDone.getAsBoolean() && (changes = rows.next()) != null; ) {
+                  session.cancellation().check();
+                  if (isPatched) {
+                    watch.test(changes, (error, _) -> error);
+                  }
+                  watch.noteChanged(changes, null, latest.committed(table)::lookup);
+                }
+              }
+            }
+          });
       watch.finish().forEach(sink);
     }
   }
