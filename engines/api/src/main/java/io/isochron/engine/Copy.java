@@ -4,6 +4,7 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.FoundRows;
+import io.isochron.core.batch.RowGatherer;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.schema.IndexKey;
 import io.isochron.core.schema.Schema;
@@ -90,6 +91,28 @@ public interface Copy extends AutoCloseable {
    */
   default List<StoredRow> lookup(long delta, BytesVector keys, int[] columns) {
     return lookup(delta, keys);
+  }
+
+  /**
+   * The same as a batch with SYS_FROM, which is 0 for a key that has no row. It ends soon after
+   * {@code mostBytes}, but has the first key.
+   */
+  default Batch gather(long delta, BytesVector keys, int[] columns, int mostBytes) {
+    RowGatherer rows = new RowGatherer(columns, keys.size(), mostBytes);
+    for (long wholeBytes = 1; rows.room() > 0; ) {
+      // Steps grow only as far as the rows so far show to fit, since one row may be megabytes.
+      long done = rows.rows();
+      long step = Math.max(4, Math.min(8 * done, mostBytes * done / wholeBytes));
+      BytesVector some = new BytesVector(0);
+      some.appendRange(keys, rows.rows(), rows.rows() + (int) Math.min(rows.room(), step));
+      for (StoredRow row : lookup(delta, some, columns)) {
+        wholeBytes += row.values().length;
+        if (rows.room() > 0) {
+          rows.add(row);
+        }
+      }
+    }
+    return rows.finish();
   }
 
   /**

@@ -33,6 +33,19 @@ class PartialChangesTest extends GatewayTest {
     assertThat(one.rows()).isEqualTo("1,a,12;2,b,22;3,null,33");
   }
 
+  @Test
+  void aNewRowDoesNotGetTheDefaultThatAnAddedColumnOnceHad() throws Exception {
+    one.run("ALTER TABLE # ADD COLUMN added TEXT DEFAULT 'fresh'");
+    one.run("ALTER TABLE # ALTER COLUMN added DROP DEFAULT");
+    StringBuilder rows = new StringBuilder();
+    for (int id = 1; id <= KEYS; id++) {
+      rows.append(id).append(",5\n");
+    }
+    assertThat(two.copy("id, n", rows.toString())).isEqualTo(KEYS);
+    assertThat(one.run("SELECT count(*) FROM # WHERE added = 'fresh'")).isEqualTo("2");
+    assertThat(one.run("SELECT count(name) FROM #")).isEqualTo("2");
+  }
+
   private static final List<String> COLUMNS = List.of("name", "n", "added");
   private static final List<String> DEFAULTS = List.of("null", "7", "fresh");
   private static final int KEYS = 8000;

@@ -1,9 +1,11 @@
 package io.isochron.engine.memory;
 
+import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.FoundRows;
+import io.isochron.core.batch.RowGatherer;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.YieldPoint;
@@ -169,6 +171,12 @@ final class MemoryCopy implements Copy {
             found.get(key).exists()
                 ? found.get(key)
                 : runs.lookup(delta, BytesVector.of(keys.get(key))).getFirst());
+  }
+
+  @Override
+  public Batch gather(long delta, BytesVector keys, int[] columns, int mostBytes) {
+    Batch rows = resident.gather(delta, keys, new RowGatherer(columns, keys.size(), mostBytes));
+    return rows != null ? rows : Copy.super.gather(delta, keys, columns, mostBytes);
   }
 
   private StoredRow lookUpEvicted(long delta, byte[] key) {

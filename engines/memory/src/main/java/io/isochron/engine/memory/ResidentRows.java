@@ -1,8 +1,10 @@
 package io.isochron.engine.memory;
 
+import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.RowGatherer;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -217,11 +219,21 @@ final class ResidentRows {
    * Rows that were current at a delta. One that is absent may have been forgotten. Null if evicted.
    */
   @Nullable List<StoredRow> lookup(long delta, BytesVector keys) {
-    return tree.read(
-        runs -> {
-          List<Run> current = runs.current();
-          return new HashLookup(current.size(), i -> (ResidentRun) current.get(i), delta).of(keys);
-        });
+    return tree.read(runs -> lookupIn(runs.current(), delta).of(keys));
+  }
+
+  /** As {@link HashLookup#gather}. Null if any may have been forgotten. */
+  @Nullable Batch gather(long delta, BytesVector keys, RowGatherer out) {
+    Batch rows =
+        isWholeAt(delta)
+            ? tree.read(runs -> lookupIn(runs.current(), delta).gather(keys, out))
+            : null;
+    // A merge forgets its deltas before it takes effect.
+    return isWholeAt(delta) ? rows : null;
+  }
+
+  private static HashLookup lookupIn(List<Run> runs, long delta) {
+    return new HashLookup(runs.size(), i -> (ResidentRun) runs.get(i), delta);
   }
 
   /** Null unless every row of that delta is in shared memory. */

@@ -2,6 +2,7 @@ package io.isochron.engine.memory;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.core.batch.RowGatherer;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.engine.rows.packing.FlatFrame;
@@ -49,6 +50,17 @@ final class RowReader {
 
   long sysFrom() {
     return requireNonNull(frame).sysFrom(row);
+  }
+
+  /** Adds the entry as a gatherer's next row. The key cannot be asked for afterwards. */
+  void addTo(RowGatherer out) {
+    FlatFrame its = requireNonNull(frame);
+    if (its.isDeletion(row)) {
+      out.add(StoredRow.ABSENT);
+    } else {
+      out.begin(its.sysFrom(row));
+      its.addValues(row, body, requireNonNull(buffer), out);
+    }
   }
 
   /** The key cannot be asked for afterwards. */

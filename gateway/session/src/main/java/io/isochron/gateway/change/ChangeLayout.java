@@ -341,6 +341,9 @@ public final class ChangeLayout implements WholeRows {
         upsert++;
       }
     }
+    boolean hasDeletes = ofNewRows < places.length;
+    int[] newRows =
+        IntStream.range(0, places.length).filter(row -> places[row] == ofNewRows).toArray();
     int[] all = ColumnIds.union(changes.ids(), omittedIds);
     Vector[] whole = new Vector[all.length];
     for (int i = 0; i < all.length; i++) {
@@ -349,9 +352,15 @@ public final class ChangeLayout implements WholeRows {
         continue;
       }
       Vector stored = replaced.column(all[i]);
+      Vector constant = requireNonNull(defaults.get(all[i]));
+      boolean defaultsToNull = constant.isNull(0) && !computed.has(all[i]);
+      if (!hasDeletes && (newRows.length == 0 || defaultsToNull && areNull(stored, newRows))) {
+        whole[i] = stored;
+        continue;
+      }
       Vector choices = stored.emptyLike(ofDeletes + 1);
       choices.appendRange(stored, 0, ofNewRows);
-      choices.append(requireNonNull(defaults.get(all[i])), 0);
+      choices.append(constant, 0);
       choices.appendNull();
       int[] chosen = places;
       if (computed.has(all[i])) {
@@ -364,6 +373,15 @@ public final class ChangeLayout implements WholeRows {
       whole[i] = choices.select(chosen, chosen.length);
     }
     return withinLimits(new Batch(changes.rows(), all, whole), locator);
+  }
+
+  private static boolean areNull(Vector column, int[] rows) {
+    for (int row : rows) {
+      if (!column.isNull(row)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Checks NOT NULL in the omitted columns of whole rows. */

@@ -1,8 +1,6 @@
 package io.isochron.host.read;
 
 import io.isochron.core.batch.Batch;
-import io.isochron.core.batch.BytesVector;
-import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -12,16 +10,10 @@ import io.isochron.host.copy.Copies;
 import io.isochron.host.copy.CopyHandle;
 import io.isochron.nodeapi.PatchCalls;
 import io.isochron.rpc.Network;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Answers {@link PatchCalls#FILL}, on the threads of writes so that no key lookup waits for it. */
 public final class FillServer {
   private static final int REPLY_BYTES = 1 << 20;
-  private static final int FIRST_STEP_KEYS = 4;
-
-  /** The whole rows that are at hand at once should take about this much. */
-  private static final int STEP_BYTES = 1 << 20;
 
   private final Scheduler scheduler;
   private final Copies copies;
@@ -42,40 +34,15 @@ public final class FillServer {
         throw SqlState.UNAVAILABLE.error("its copy has not applied delta " + request.needed());
       }
       Batch keys = PackedBatch.wrap(new ByteSource(request.keys())).unpack();
-      List<Batch> steps = new ArrayList<>();
-      long wholeBytes = 1;
-      long replyBytes = 0;
-      for (int done = 0; done < keys.rows() && replyBytes < REPLY_BYTES; ) {
-        // Steps grow only as far as the rows so far show to fit, since one row may be megabytes.
-        long count =
-            Math.max(FIRST_STEP_KEYS, Math.min(8L * done, (long) STEP_BYTES * done / wholeBytes));
-        int end = (int) Math.min(keys.rows(), done + count);
-        // The write holds the table, so its rows are the same at any later delta.
-        List<StoredRow> rows =
-            lookUp(
-                handle,
-                Math.max(request.delta(), handle.copy().historyFloor()),
-                keys.slice(done, end).keys(),
-                request.columns());
-        for (StoredRow row : rows) {
-          wholeBytes += row.values().length;
-        }
-        steps.add(StoredRow.toBatch(rows, request.columns()));
-        replyBytes += steps.getLast().byteSize();
-        done += rows.size();
+      // The write holds the table, so its rows are the same at any later delta.
+      long delta = Math.max(request.delta(), handle.copy().historyFloor());
+      try {
+        Batch rows = handle.copy().gather(delta, keys.keys(), request.columns(), REPLY_BYTES);
+        handle.requireHistory(delta);
+        return new PatchCalls.Filled(PackedBatch.pack(rows));
+      } catch (IsochronException e) {
+        throw handle.screen(e);
       }
-      return new PatchCalls.Filled(PackedBatch.pack(Batch.concat(steps)));
-    }
-  }
-
-  private static List<StoredRow> lookUp(
-      CopyHandle handle, long delta, BytesVector keys, int[] columns) {
-    try {
-      List<StoredRow> rows = handle.copy().lookup(delta, keys, columns);
-      handle.requireHistory(delta);
-      return rows;
-    } catch (IsochronException e) {
-      throw handle.screen(e);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.isochron.testkit.engine;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.StoredRow;
@@ -21,6 +22,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Every version that a table ever had, kept in the plainest way. Thread-safe. */
 final class Model {
@@ -92,6 +94,21 @@ final class Model {
     return rows;
   }
 
+  private static void checkGather(
+      Copy copy, long delta, List<String> keys, int[] columns, List<StoredRow> expected) {
+    for (int done = 0; done < keys.size(); ) {
+      Batch rows =
+          copy.gather(delta, Cells.keys(keys.subList(done, keys.size())), columns, 1 << 18);
+      assertThat(rows.rows()).as("the rows gathered").isPositive();
+      assertThat(PackedBatch.pack(rows))
+          .as("the columns gathered at delta %d", delta)
+          .isEqualTo(
+              PackedBatch.pack(
+                  StoredRow.toBatch(expected.subList(done, done + rows.rows()), columns)));
+      done += rows.rows();
+    }
+  }
+
   void checkLookup(Copy copy, long delta, List<String> keys) {
     List<StoredRow> found = all(keys, rest -> copy.lookup(delta, rest));
     assertThat(found).as("one answer for each key").hasSameSizeAs(keys);
@@ -102,6 +119,13 @@ final class Model {
                   StoredRow.toBatch(all(keys, rest -> copy.lookup(delta, rest, some)), some)))
           .as("a lookup of some columns at delta %d", delta)
           .isEqualTo(PackedBatch.pack(StoredRow.toBatch(found, some)));
+      checkGather(copy, delta, keys, some, found);
+      checkGather(
+          copy,
+          delta,
+          keys,
+          IntStream.range(0, 400).map(i -> ColumnIds.FIRST_VALUE + i).toArray(),
+          found);
     }
     for (int i = 0; i < keys.size(); i++) {
       StoredRow actual = found.get(i);

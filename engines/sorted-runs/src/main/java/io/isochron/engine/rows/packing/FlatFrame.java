@@ -1,7 +1,9 @@
 package io.isochron.engine.rows.packing;
 
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.RowGatherer;
 import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
 import java.util.Arrays;
 import java.util.List;
@@ -155,6 +157,30 @@ public record FlatFrame(byte[] bytes, int at) {
       }
     }
     return SparseDecoder.interleave(buffer, row, tail, rowBytes(row));
+  }
+
+  /** Gives the same values to the row that a gatherer has begun. Overwrites the buffer. */
+  public void addValues(byte[] row, int body, ByteSink buffer, RowGatherer out) {
+    int tail = body + number(at + BODY_BYTES);
+    int column = at + KEY;
+    for (int left = number(at + COLUMN_COUNT); left > 0; left--) {
+      column += number(column + LENGTH);
+      int id = number(column + ID);
+      int form = number(column + FORM);
+      if (form != TEXT && !out.wants(id)
+          || Frame.Column.isNull(number(column + NULL_BIT), row, body)) {
+        continue;
+      }
+      if (form == LONGS) {
+        out.add(id, field(column + DETAILS, row, body));
+      } else {
+        buffer.truncate(0);
+        tail = writeValue(column, row, body, tail, buffer);
+        int from = Varints.skip(buffer.array(), 0);
+        out.add(id, buffer.array(), from, buffer.size() - from);
+      }
+    }
+    out.addAll(new ByteSource(row, tail, rowBytes(row)));
   }
 
   /** As {@link Form#write}. Returns where the next column's text begins. */
