@@ -1,6 +1,8 @@
 package io.isochron.bench;
 
 import io.isochron.bench.fleet.Fleet;
+import io.isochron.bench.machines.Enclosure;
+import io.isochron.bench.machines.Machines;
 import io.isochron.bench.servers.Servers;
 import io.isochron.bench.tpch.TpchJob;
 import io.isochron.cli.cluster.LocalCluster;
@@ -22,6 +24,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -115,6 +118,8 @@ public final class Bench extends ScratchCommand {
       description = "From one delta's start to the next, with --add-engine.")
   int apart;
 
+  @CommandLine.Mixin Machines.Options machines = new Machines.Options();
+
   @CommandLine.Mixin Commits.Options commits = new Commits.Options();
 
   @CommandLine.Mixin WriteSweep.Options sweep = new WriteSweep.Options();
@@ -156,21 +161,28 @@ public final class Bench extends ScratchCommand {
       description = "The size of each of its nodes; 0 is a share of the machine.")
   long memoryMb;
 
-  private Bench() {}
+  private final List<String> arguments;
+
+  private Bench(List<String> arguments) {
+    this.arguments = arguments;
+  }
 
   public static void main(String[] args) {
-    System.exit(new Bench().parser().execute(args));
+    System.exit(new Bench(List.of(args)).parser().execute(args));
   }
 
   @Override
   public Integer call() throws IOException {
-    Scratch scratch = new Scratch(work);
+    Scratch scratch = new Scratch(Enclosure.current().map(Enclosure::folder).orElse(work));
     return scratch.run(
         () -> {
           if (IntStream.of(deltas, smallDeltas, files, rate, connections)
               .anyMatch(count -> count < 1)) {
             throw SqlState.INVALID_PARAMETER.error(
                 "--deltas, --small-deltas, --files, --rate and --connections must be at least 1");
+          }
+          if (machines.count != 0) {
+            checkMachines();
           }
           if (commits.wanted) {
             runCommits(scratch);
@@ -263,18 +275,62 @@ public final class Bench extends ScratchCommand {
     if (throttled != null && !ShipmentsTable.ENGINES.contains(throttled)) {
       throw SqlState.INVALID_PARAMETER.error("--throttle takes one of " + ShipmentsTable.ENGINES);
     }
-    if (added != null) {
+    if (machines.count != 0) {
+      runOnMachines(workload, scratch);
+    } else if (added != null) {
       runAdded(added, workload, scratch);
     } else if (!usesRunningCluster()) {
       LocalCluster cluster = start(scratch);
       new MainJob(
-              this, workload, cluster.connection(), new Mishaps(cluster, scratch), scratch.folder())
+              this,
+              workload,
+              cluster.connection(),
+              new Mishaps(cluster, scratch),
+              scratch.folder(),
+              List.of())
           .run();
     } else if (stalls || throttled != null) {
       throw SqlState.INVALID_PARAMETER.error(
           "--stalls and --throttle stop nodes of their own cluster; leave out --dir and --env");
     } else {
-      new MainJob(this, workload, connection(scratch), null, scratch.folder()).run();
+      new MainJob(this, workload, connection(scratch), null, scratch.folder(), List.of()).run();
+    }
+  }
+
+  private void runOnMachines(Workload workload, Scratch scratch) throws SQLException, IOException {
+    Optional<Enclosure> enclosure = Enclosure.current();
+    if (enclosure.isEmpty()) {
+      Enclosure.run(scratch, machines.count, Bench.class, arguments);
+    } else {
+      Machines layout = new Machines(enclosure.get(), machines, Loader.LAUNCHER);
+      ConnectionSettings settings = layout.start(port, memoryMb);
+      new MainJob(this, workload, settings, null, scratch.folder(), layout.loaderEntry()).run();
+    }
+  }
+
+  private void checkMachines() {
+    if (machines.count < 2 || machines.count > Machines.MOST || !(machines.gbit >= 0)) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "--machines takes 2 to %d, and --gbit no less than 0".formatted(Machines.MOST));
+    }
+    boolean isOtherJob =
+        commits.wanted
+            || sweep.wanted
+            || history
+            || longRuns.scrub
+            || longRuns.day
+            || longRuns.years
+            || tpch
+            || reports;
+    if (isOtherJob
+        || usesRunningCluster()
+        || nodes != null
+        || added != null
+        || stalls
+        || throttled != null) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "--machines runs only the plain main job, on a cluster of its own; leave out other jobs,"
+              + " --dir, --env, --nodes, --add-engine, --stalls and --throttle");
     }
   }
 

@@ -14,6 +14,8 @@ import java.util.List;
 
 /** Loads files into the shipments table from a process of its own. */
 final class Loader {
+  static final String LAUNCHER = System.getProperty("isochron.launcher", "isochron");
+
   private static final String LAST_LINE = "delta ";
 
   private Loader() {}
@@ -21,9 +23,15 @@ final class Loader {
   /** Runs {@code isochron load} as a user would, and returns as soon as it prints its delta. */
   static long run(ConnectionSettings settings, Workload workload, List<Path> files)
       throws IOException {
-    String launcher = System.getProperty("isochron.launcher", "isochron");
-    List<String> command =
-        new ArrayList<>(List.of(launcher, "load", ShipmentsTable.NAME, "--no-header"));
+    return run(List.of(), settings, workload, files);
+  }
+
+  /** The same, with some words before the command that have it run elsewhere. */
+  static long run(
+      List<String> entry, ConnectionSettings settings, Workload workload, List<Path> files)
+      throws IOException {
+    List<String> command = new ArrayList<>(entry);
+    command.addAll(List.of(LAUNCHER, "load", ShipmentsTable.NAME, "--no-header"));
     command.add("--columns=" + String.join(",", workload.shape().columns()));
     files.forEach(file -> command.add(file.toString()));
     ProcessBuilder builder =

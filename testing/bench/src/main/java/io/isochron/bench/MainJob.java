@@ -39,6 +39,7 @@ final class MainJob {
   private final ConnectionSettings settings;
   private final @Nullable Mishaps mishaps;
   private final Path folder;
+  private final List<String> loaderEntry;
   private final Judge judge;
   private final Report report = new Report(System.out);
   private final Map<Integer, List<Path>> written = new HashMap<>();
@@ -48,7 +49,9 @@ final class MainJob {
       Workload workload,
       ConnectionSettings settings,
       @Nullable Mishaps mishaps,
-      Path folder) {
+      Path folder,
+      List<String> loaderEntry) {
+    this.loaderEntry = loaderEntry;
     this.mishaps = mishaps;
     this.options = options;
     this.workload = workload;
@@ -173,7 +176,7 @@ final class MainJob {
 
   private long commit(List<Path> files) throws IOException {
     judge.loading();
-    long delta = Loader.run(settings, workload, files);
+    long delta = Loader.run(loaderEntry, settings, workload, files);
     judge.acknowledged(delta);
     return delta;
   }

@@ -13,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ public final class Scratch implements AutoCloseable {
   private final Path folder;
   private final Thread onExit = new Thread(this::close);
   private volatile @Nullable LocalCluster cluster;
+  private volatile @Nullable Process helper;
   private volatile boolean closed;
   private volatile boolean keep;
 
@@ -51,6 +54,14 @@ public final class Scratch implements AutoCloseable {
     cluster = created;
     created.up();
     return created;
+  }
+
+  /** Starts a process that works in the folder. The clean-up ends it, with its descendants. */
+  public synchronized Process start(ProcessBuilder builder) throws IOException {
+    requireOpen();
+    Process started = builder.start();
+    helper = started;
+    return started;
   }
 
   /** Starts a stopped node, in a way that cannot outlast a clean-up that has begun. */
@@ -106,6 +117,13 @@ public final class Scratch implements AutoCloseable {
   private synchronized void cleanUp() {
     LocalCluster running = cluster;
     cluster = null;
+    Process started = helper;
+    if (started != null) {
+      List<ProcessHandle> all = started.descendants().toList();
+      all.forEach(ProcessHandle::destroyForcibly);
+      started.destroyForcibly().onExit().join();
+      all.forEach(it -> it.onExit().completeOnTimeout(it, 5, TimeUnit.SECONDS).join());
+    }
     try {
       if (running != null) {
         running.down();
