@@ -19,6 +19,7 @@ import io.isochron.gateway.activity.Connections;
 import io.isochron.gateway.change.ChangeLayout;
 import io.isochron.gateway.change.ReferentialActions;
 import io.isochron.gateway.change.TemporarySweeper;
+import io.isochron.gateway.change.TemporaryTables;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.read.SliceRun;
 import io.isochron.gateway.session.Cluster;
@@ -224,7 +225,13 @@ public final class Gateway implements AutoCloseable {
 
     private SessionState newSession(Startup startup, User user, Client client) {
       return new SessionState(
-          cluster, startup, user, client, ChangeLayout::rulesOf, ReferentialActions::beforeCommit);
+          cluster,
+          startup,
+          user,
+          client,
+          ChangeLayout::rulesOf,
+          ReferentialActions::beforeCommit,
+          TemporaryTables::beforeCommit);
     }
   }
 }

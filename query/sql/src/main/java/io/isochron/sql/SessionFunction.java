@@ -20,6 +20,8 @@ public enum SessionFunction {
   LAST_READ_DELTA(BIGINT),
   LAST_COMMIT_DELTA(BIGINT),
   WRITE_ID(BIGINT),
+  /** Returns how many changes the write was sent. */
+  PREPARE_WRITE(BIGINT),
   TAGGED_DELTA(BIGINT, TEXT),
   /** Returns its argument. */
   AWAIT_APPLIED(BIGINT, BIGINT),

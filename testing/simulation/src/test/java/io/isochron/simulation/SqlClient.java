@@ -1,4 +1,5 @@
 package io.isochron.simulation;
+import io.isochron.gateway.change.TemporaryTables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -87,7 +88,7 @@ final class SqlClient implements Client {
     User admin = gateway.catalog().state().access().user(User.ADMIN);
     return new SqlSession(
         new SessionState(
-            cluster, startup, admin, this, ChangeLayout::rulesOf, ReferentialActions::beforeCommit),
+            cluster, startup, admin, this, ChangeLayout::rulesOf, ReferentialActions::beforeCommit, TemporaryTables::beforeCommit),
         plans);
   }
 

@@ -7,6 +7,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Cores;
 import io.isochron.loader.input.Dialect;
+import io.isochron.loader.load.Check;
 import io.isochron.loader.load.Load;
 import io.isochron.loader.load.Loader;
 import io.isochron.loader.watch.Watcher;
@@ -35,6 +36,7 @@ final class LoadCommand {
       """
       Usage: isochron load TABLE FILE... [OPTION]...
              isochron load TABLE --watch FOLDER [OPTION]...
+             isochron load --tables FOLDER [OPTION]...
       %s
         FILE...            For one key in two files, the later wins. - is standard input.
                            A folder stands for its files, and one named name=value for a column.
@@ -46,6 +48,11 @@ final class LoadCommand {
                            What no loader saw renamed in waits for an empty file NAME.done, unless
                            it is a Parquet file.
         --assume-whole     With --watch: nothing is ever written in place, so no file need wait.
+        --tables FOLDER    Loads several tables as one delta. FOLDER has a folder for each,
+                           named as the table.
+        --check FILE.sql   Saves only if each query in the file finds no row. The queries see
+                           the tables as they would be. May be given more than once.
+        --dry-run          Does everything but save.
         --label L          A label commits at most once. The default is a new one.
         --wait TIME        How long to retry while the table is busy, such as 30s.
         --replace          Makes the table equal to the files, storing only the differences.
@@ -82,6 +89,9 @@ final class LoadCommand {
   private final Target target = new Target();
   private @Nullable Path watched;
   private boolean assumesWhole;
+  private @Nullable Path tables;
+  private final List<Path> checkFiles = new ArrayList<>();
+  private boolean isDryRun;
   private @Nullable String label;
   private int streams;
   private Load.Packing packing = Load.Packing.AUTO;
@@ -123,6 +133,7 @@ final class LoadCommand {
     switch (String.join("=", parts)) {
       case "--no-header" -> header = false;
       case "--replace" -> replace = true;
+      case "--dry-run" -> isDryRun = true;
       case "--assume-whole" -> assumesWhole = true;
       case "--as-written" -> asWritten = true;
       case "--trim" -> trim = true;
@@ -137,6 +148,8 @@ final class LoadCommand {
       case "--dir" -> target.folder = Path.of(value(parts));
       case "--config" -> target.config = Path.of(value(parts));
       case "--watch" -> watched = Path.of(value(parts));
+      case "--tables" -> tables = Path.of(value(parts));
+      case "--check" -> checkFiles.add(Path.of(value(parts)));
       case "--label" -> label = value(parts);
       case "--wait" -> patience = TimeSpan.parse(value(parts));
       case "--streams" ->
@@ -222,18 +235,31 @@ final class LoadCommand {
   }
 
   Load load() {
+    if (tables != null && (!operands.isEmpty() || watched != null || !columns.isEmpty())) {
+      throw misuse(
+          "--tables takes its tables and files from its folder, and goes with neither --watch nor --columns");
+    }
     if (watched != null && (operands.size() != 1 || deltaBytes > 0)) {
       throw misuse("--watch takes a table, and neither files nor --delta-size");
+    }
+    if (watched != null && isDryRun) {
+      throw misuse("--dry-run cannot go with --watch");
     }
     if (watched == null && assumesWhole) {
       throw misuse("--assume-whole goes with --watch");
     }
-    if (watched == null && operands.size() < 2) {
+    if (watched == null
+        && tables == null
+        && (operands.size() < 2 || operands.getFirst().isEmpty())) {
       throw misuse("name a table and at least one file");
     }
+    List<Check> checks = new ArrayList<>();
+    for (Path file : checkFiles) {
+      checks.addAll(Check.read(file));
+    }
     return new Load(
-        operands.getFirst(),
-        operands.stream().skip(1).map(Path::of).toList(),
+        tables != null ? Load.TABLES : operands.getFirst(),
+        tables != null ? List.of(tables) : operands.stream().skip(1).map(Path::of).toList(),
         new Dialect(
             header,
             columns,
@@ -254,7 +280,9 @@ final class LoadCommand {
         streams,
         replace,
         deltaBytes,
-        packing);
+        packing,
+        checks,
+        isDryRun);
   }
 
   void run() throws SQLException {
@@ -273,7 +301,8 @@ final class LoadCommand {
       new Watcher(target::settings, watched, load, assumesWhole, System.out::println, Main::tell)
           .run();
     } else {
-      System.out.println("delta " + Loader.load(settings, load, Main::tell));
+      long delta = Loader.load(settings, load, Main::tell);
+      System.out.println(isDryRun ? "dry run: nothing was saved" : "delta " + delta);
     }
   }
 }

@@ -171,6 +171,11 @@ public final class FinalRows {
     return Staged.withChunks(all.staged()).stream().map(Staged::table).distinct().toList();
   }
 
+  /** How many changes its statements have staged. */
+  public long changesSent() {
+    return statements.staged().stream().mapToLong(it -> it.manifest().rows()).sum();
+  }
+
   /** Whether a statement has left out some of a table's columns. */
   public boolean isPatched(int table) {
     return statements.patches().values().stream().anyMatch(it -> it.table() == table);

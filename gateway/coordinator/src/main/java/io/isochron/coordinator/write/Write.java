@@ -47,6 +47,7 @@ public final class Write {
     private final List<Integer> tables;
     private final @Nullable String label;
     private final int events;
+    private final boolean isFrozen;
     private final Runnable restoreDefinitions;
 
     /** What all the connections had staged; null if the write was not shared. */
@@ -59,6 +60,7 @@ public final class Write {
       tables = List.copyOf(write.tables);
       label = write.label;
       events = write.events;
+      isFrozen = write.finalRows != null;
       restoreDefinitions = write.branch.savepoint();
       this.staged = staged;
     }
@@ -396,6 +398,10 @@ public final class Write {
       requireOpen(writes.peers().catalog().state(), id);
       if (ended) {
         throw rolledBack(id);
+      }
+      if (finalRows != null && !mark.isFrozen) {
+        throw SqlState.NOT_SUPPORTED.error(
+            "a write cannot go back to a savepoint from before its prepare_write()");
       }
       mark.restoreDefinitions.run();
       List<JoinedStream> later = undoable.subList(mark.joinedStreams, undoable.size());

@@ -27,7 +27,6 @@ import io.isochron.gateway.constraint.SharedRows;
 import io.isochron.gateway.constraint.Violations;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.ValueSet;
-import io.isochron.gateway.settings.Setting;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -73,7 +72,6 @@ public final class ReferentialActions {
       again = actions.hasWritten;
     }
     Checks.runAll(session);
-    TemporaryTables.beforeCommit(session);
   }
 
   private void actOn(Consumer<Consumer<Departures>> source) {
@@ -100,7 +98,7 @@ public final class ReferentialActions {
 
   /** All the rows of such a table are the write's own, also those that it had no need to send. */
   private boolean isReplaced(Table table) {
-    return Integer.toString(table.id()).equals(session.settings().ifSet(Setting.REPLACED_TABLE));
+    return session.settings().replaces(table.id());
   }
 
   private void act(Departures gone, boolean ofDeleted) {

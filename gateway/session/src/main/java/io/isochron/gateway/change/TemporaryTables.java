@@ -47,7 +47,7 @@ public final class TemporaryTables {
   }
 
   /** Drops and empties tables as part of the write that is about to commit. */
-  static void beforeCommit(SessionState session) {
+  public static void beforeCommit(SessionState session) {
     if (!session.transaction().ownsWrite() || !session.temporary().actsOnCommit()) {
       return;
     }

@@ -113,6 +113,7 @@ final class SessionCalls {
       case LAST_COMMIT_DELTA -> session.lastCommitDelta();
       case TAGGED_DELTA -> snapshot.taggedDelta(requireNonNull(text(in, 0, row)));
       case WRITE_ID -> session.transaction().share(settings);
+      case PREPARE_WRITE -> session.prepareWrite();
       case AWAIT_APPLIED -> awaitApplied(number(in, 0, row), settings);
       case AWAIT_DELTA_AFTER -> awaitDeltaAfter(number(in, 0, row), settings);
       case TABLE_ORIGIN -> origin(requireNonNull(text(in, 0, row)));

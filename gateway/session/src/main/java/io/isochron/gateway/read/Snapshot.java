@@ -643,8 +643,9 @@ public final class Snapshot implements Tables {
   void requireVisible(Reference reference, Relation relation) {
     if (!(reference.period() == TableRef.Period.CURRENT
         && relation instanceof Stored table
-        && (settings.seesOwnChanges() || Namespace.isTemporary(table.name()))
-        && session.transaction().hasOwnChanges(table.id()))) {
+        && (session.transaction().isPrepared()
+            || (settings.seesOwnChanges() || Namespace.isTemporary(table.name()))
+                && session.transaction().hasOwnChanges(table.id())))) {
       requireUnchanged(reference, relation);
     }
   }
@@ -661,8 +662,8 @@ public final class Snapshot implements Tables {
                   .formatted(table.name()))
           .with(
               IsochronException.Field.HINT,
-              settings.seesOwnChanges()
-                  ? "A transaction's own changes show only among current rows, and only in a write that nobody can join. Commit first."
+              settings.seesOwnChanges() || session.transaction().ownsSharedWrite()
+                  ? "A transaction's own changes show only among current rows, and in a write that others can join only after prepare_write()."
                   : "SET own_changes = 'visible', commit first, use RETURNING, or name a delta with FOR SYSTEM_TIME AS OF DELTA.");
     }
   }

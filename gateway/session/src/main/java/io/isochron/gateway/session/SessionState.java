@@ -67,8 +67,11 @@ public final class SessionState {
   private final OwnDefinitions definitions;
   private final SessionSequences sequences = new SessionSequences(this);
 
-  /** Checks the constraints that are left when a transaction commits. */
+  /** Makes a write's rows final, and checks the constraints that are left. */
   private final Consumer<SessionState> lastChecks;
+
+  /** What follows that as a transaction commits. */
+  private final Consumer<SessionState> lastActions;
 
   private final Repeats repeats = new Repeats(this);
   private final TemporarySchema temporary;
@@ -81,8 +84,10 @@ public final class SessionState {
       User user,
       Client client,
       Function<Table, WholeRows> rowRules,
-      Consumer<SessionState> lastChecks) {
+      Consumer<SessionState> lastChecks,
+      Consumer<SessionState> lastActions) {
     this.lastChecks = lastChecks;
+    this.lastActions = lastActions;
     this.rowRules = rowRules;
     login = new Identity(user);
     identity = login;
@@ -521,12 +526,20 @@ public final class SessionState {
     commitWrite(transaction());
   }
 
+  /** Does all that COMMIT would to a shared write but save it. Returns its changes. Blocks. */
+  public long prepareWrite() {
+    return transaction().prepare(() -> lastChecks.accept(this));
+  }
+
   /** They are a statement of the transaction, which has already ended for all else. */
   private void runLastChecks(Transaction ending) {
     Transaction current = transaction;
     transaction = ending;
     try {
-      lastChecks.accept(this);
+      if (!ending.isPrepared()) {
+        lastChecks.accept(this);
+      }
+      lastActions.accept(this);
     } catch (RuntimeException e) {
       ending.release(settings());
       throw e;

@@ -89,6 +89,9 @@ public final class Transaction {
 
   private boolean changesRows;
 
+  /** Whether its write's rows are final, and its queries see them. */
+  private boolean isPrepared;
+
   /** Whether it has read a table, under either isolation. */
   private boolean hasRead;
 
@@ -169,6 +172,10 @@ public final class Transaction {
 
   /** A statement begins that changes or defines something. */
   public void beginsWriting() {
+    if (isPrepared) {
+      throw SqlState.ACTIVE_TRANSACTION.error(
+          "a write takes no more changes after prepare_write(); commit it, or roll it back");
+    }
     requireSameRole();
     meansToWrite = true;
     opensWrite = !holdsWrite();
@@ -461,6 +468,24 @@ public final class Transaction {
     return write != null && write.isShared();
   }
 
+  /** Runs the steps that make its shared write's rows final, once. Returns the write's changes. */
+  long prepare(Runnable lastChecks) {
+    if (!ownsSharedWrite()) {
+      throw SqlState.NO_ACTIVE_TRANSACTION.error(
+          "prepare_write() is for the connection that has called write_id() or resume_write(), and is to commit");
+    }
+    if (!isPrepared) {
+      requireSameRole();
+      lastChecks.run();
+      isPrepared = true;
+    }
+    return finalRows().changesSent();
+  }
+
+  public boolean isPrepared() {
+    return isPrepared;
+  }
+
   /** As {@link Write#finalRows}. */
   public FinalRows finalRows() {
     return requireNonNull(write).finalRows();
@@ -488,9 +513,11 @@ public final class Transaction {
         && Staged.withChunks(open.staged()).stream().anyMatch(it -> it.table() == table);
   }
 
-  /** Whether it has changed a table in a write that nobody else can join. */
+  /** Whether it has changed a table in a write that nobody else can join, or add to any more. */
   public boolean hasOwnChanges(int table) {
-    return overlay != null && overlay.hasChanged(table) && !overlay.isShared();
+    return isPrepared
+        ? finalRows().tables().contains(table)
+        : overlay != null && overlay.hasChanged(table) && !overlay.isShared();
   }
 
   /** Those changes, from memory if they all fit there. */
@@ -958,6 +985,7 @@ public final class Transaction {
     write = null;
     unlocked = null;
     readSet = null;
+    isPrepared = false;
     dropOverlay();
     if (checks != null) {
       checks.clear();

@@ -21,7 +21,7 @@ public enum Setting {
   ENGINE("engine", "auto", value -> value.toLowerCase(Locale.ROOT)),
   WRITE("write", "", SettingValues.numberOr("")),
   WRITE_PART("write_part", "", SettingValues.numberOr("")),
-  REPLACED_TABLE("replaced_table", "", SettingValues.numberOr("")),
+  REPLACED_TABLE("replaced_table", "", SettingValues::numbers),
   OWN_CHANGES("own_changes", "refused", SettingValues.either("refused", "visible")),
   ROLE("role", "none", SettingValues::shortText),
   MAX_WAIT("max_wait", "30s", SettingValues::span),

@@ -11,6 +11,8 @@ import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads the values of settings, and gives each its one way of being shown. */
 public final class SettingValues {
@@ -136,5 +138,14 @@ public final class SettingValues {
 
   private static IsochronException invalid(String value, String wanted) {
     return SqlState.INVALID_PARAMETER.error("\"" + shortText(value) + "\" is not " + wanted);
+  }
+
+  /** Whole numbers with commas between them, or none. */
+  static String numbers(String value) {
+    return value.isEmpty()
+        ? value
+        : Stream.of(value.split(",", -1))
+            .map(it -> wholeNumber(it.strip()))
+            .collect(Collectors.joining(","));
   }
 }

@@ -215,4 +215,9 @@ public final class Settings {
   public boolean isReadOnly() {
     return ifSet(Setting.READ_ONLY) != null;
   }
+
+  /** Whether the write makes a table equal to what it is sent. */
+  public boolean replaces(int table) {
+    return List.of(get(Setting.REPLACED_TABLE).split(",", -1)).contains(Integer.toString(table));
+  }
 }

@@ -164,6 +164,15 @@ public final class WireConnection implements AutoCloseable {
     }
   }
 
+  /** Any one answer may take this long from now on, or any time if that is zero. */
+  public void setPatience(Duration patience) throws SQLException {
+    try {
+      channel.socket().setSoTimeout(Math.toIntExact(patience.toMillis()));
+    } catch (IOException e) {
+      throw lost(e);
+    }
+  }
+
   /** From now on only a long silence cuts it. Its user has a better answer to a short one. */
   public void spare() {
     isSpared = true;

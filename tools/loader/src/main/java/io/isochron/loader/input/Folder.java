@@ -73,6 +73,31 @@ public final class Folder {
     return files;
   }
 
+  /** The folders, each named as a table, that make up a folder. There is at least one. */
+  public static List<Path> ofTables(Path root, Consumer<String> notes) {
+    List<Path> tables = new ArrayList<>();
+    for (Path entry : entries(root)) {
+      String name = String.valueOf(entry.getFileName());
+      if (STAGING.matcher(name).matches()) {
+        throw refusal(
+            entry, "shows that its job has not finished; wait for the job, or run it again");
+      } else if (name.startsWith(".") || name.startsWith("_")) {
+        if (!BOOKKEEPING.matcher(name).matches()) {
+          notes.accept(entry + " is left out, since its name begins with _");
+        }
+      } else if (!Files.isDirectory(entry)) {
+        throw refusal(
+            entry, "is no folder; --tables takes one folder for each table, named as the table");
+      } else {
+        tables.add(entry);
+      }
+    }
+    if (tables.isEmpty()) {
+      throw refusal(root, "has no folder that is named as a table");
+    }
+    return tables;
+  }
+
   private static void requireNothingAbove(Path folder, List<Path> files) {
     Path staging = null;
     File success = null;

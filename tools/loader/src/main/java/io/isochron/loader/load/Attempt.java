@@ -7,8 +7,8 @@ import io.isochron.client.Sql;
 import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.ServerError;
 import io.isochron.client.wire.WireConnection;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import io.isochron.loader.input.Inputs;
 import io.isochron.loader.input.Piece;
 import io.isochron.loader.input.Scratch;
 import io.isochron.loader.input.TableColumns;
@@ -16,8 +16,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One try at a load: a write on one connection, and its files on connections that join it. */
@@ -26,16 +29,21 @@ final class Attempt implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Connections connections;
+
+  /** Those that read a table for {@code --replace}, which a bad file cuts. */
+  private final Connections readers;
+
   private final int turn;
   private final int senders;
   private final Consumer<String> notes;
   private final Load load;
-  private final Inputs inputs;
+  private final List<Portion> portions;
   private final Progress progress;
   private final Watchdog watchdog;
   private final PackingChoice choice;
   private final Streams streams;
   private final Scratch scratch = new Scratch();
+  private int partsUsed;
   private boolean connected;
   private boolean opened;
   private @Nullable String sentFingerprint;
@@ -46,23 +54,30 @@ final class Attempt implements AutoCloseable {
       Connections connections,
       int turn,
       Load load,
-      Inputs inputs,
+      List<Portion> portions,
       int senders,
       Consumer<String> notes) {
     this.senders = senders;
     this.notes = notes;
     this.connections = connections;
+    readers = connections.anotherWatchful();
     this.turn = turn;
     this.load = load;
-    this.inputs = inputs;
-    progress = new Progress(inputs.bytes());
+    this.portions = portions;
+    long bytes = 0;
+    int mostPieces = 0;
+    for (Portion portion : portions) {
+      bytes += portion.inputs().bytes();
+      mostPieces += portion.inputs().mostPieces();
+    }
+    progress = new Progress(bytes);
     watchdog = new Watchdog(connections, turn, progress);
-    choice = new PackingChoice(load.packing(), inputs.bytes(), PackingRecord.OF_THIS_PROCESS);
+    choice = new PackingChoice(load.packing(), bytes, PackingRecord.OF_THIS_PROCESS);
     streams =
         new Streams(
             connections,
             turn,
-            load.replace() ? senders : Math.min(2 * senders, inputs.mostPieces()),
+            load.replace() ? senders : Math.min(2 * senders, mostPieces),
             senders,
             choice,
             notes);
@@ -88,7 +103,7 @@ final class Attempt implements AutoCloseable {
   }
 
   /**
-   * Returns the write's delta.
+   * Returns the write's delta, or 0 after a dry run.
    *
    * @param tidy whether to read every CSV file cell by cell
    * @param twin a label that must not have committed either
@@ -109,11 +124,14 @@ final class Attempt implements AutoCloseable {
       cancel(owner, abandoned);
     }
     progress.reached("logged in");
-    TableColumns columns = open(owner);
+    List<TableColumns> columns = open(owner);
     progress.reached("opened");
-    List<List<Piece>> files = inputs.pieces(columns, load.dialect(), tidy, notes);
+    List<List<List<Piece>>> files = new ArrayList<>();
+    for (int i = 0; i < portions.size(); i++) {
+      files.add(portions.get(i).inputs().pieces(columns.get(i), load.dialect(), tidy, notes));
+    }
     writeId = owner.answer().getFirst();
-    Target target = Target.of(owner.answer());
+    List<Target> targets = targets(owner);
     Owner holder = new Owner(connections, turn, owner, writeId, "");
     holder.watch();
     if (twin != null) {
@@ -126,52 +144,123 @@ final class Attempt implements AutoCloseable {
     }
     progress.reached("planned");
     String setUp = "SET write = " + Sql.literal(writeId) + "; " + setZone();
-    long[] shares;
+    List<TableColumns> tables = new ArrayList<>();
+    for (int i = 0; i < portions.size(); i++) {
+      tables.add(new TableColumns(targets.get(i).tableName(), columns.get(i).fields()));
+    }
     try {
-      if (load.replace()) {
-        holder.set(toReplace(holder, target));
-        holder.run("LOCK TABLE " + Sql.table(target.tableName()));
-        shares = replace(holder, target, setUp, columns, files);
-      } else {
-        shares = send(holder, target, setUp, columns, joined(files));
+      Inspection inspection =
+          load.checks().isEmpty() && !load.isDryRun()
+              ? null
+              : new Inspection(load.checks(), holder, progress);
+      long[] shares;
+      try {
+        shares =
+            load.replace()
+                ? replace(holder, targets, setUp, tables, files)
+                : send(holder, setUp, tables, piecesOf(files));
+      } catch (Streams.Refused e) {
+        throw withOtherBadRows(e.explained(), setUp, targets, columns);
+      } catch (ServerError e) {
+        throw e; // It names no row.
+      } catch (SQLException e) {
+        throw withOtherBadRows(e, setUp, targets, columns);
+      } catch (IsochronException e) {
+        throw withOtherBadRows(Loader.asSql(e), setUp, targets, columns);
       }
+      String fingerprint = Loader.fingerprint(load, portions, targets, digests(files, shares));
+      progress.reached("staged");
+      beforeCommit.run();
+      return load.isDryRun()
+          ? rehearse(holder, requireNonNull(inspection))
+          : commit(holder, inspection, fingerprint);
     } catch (SQLException e) {
       if (!ServerError.isPassing(e) && !ServerError.is(e, SqlState.UNAVAILABLE)) {
         rollBack(holder.connection(), e);
       }
-      throw e instanceof Streams.Refused line ? line.explained() : e;
+      throw e;
     }
+  }
 
-    long[] digests = new long[files.size()];
-    for (int file = 0, piece = 0; file < digests.length; file++) {
-      digests[file] = files.get(file).isEmpty() ? inputs.sources().get(file).digest() : 0;
-      for (int left = files.get(file).size(); left > 0; left--) {
-        digests[file] += shares[piece++];
-      }
+  private SQLException withOtherBadRows(
+      SQLException first, String setUp, List<Target> targets, List<TableColumns> columns) {
+    if (!BadRowSearch.mayBeOfRow(first) || connections.isClosed()) {
+      return first;
     }
-    progress.reached("staged");
-    beforeCommit.run();
-    return commit(holder, Loader.fingerprint(load, inputs, target.origin(), digests));
+    List<BadRowSearch.Suspect> suspects = new ArrayList<>();
+    try {
+      for (int i = 0; i < portions.size(); i++) {
+        for (Piece piece :
+            joined(portions.get(i).inputs().pieces(columns.get(i), load.dialect(), true, notes))) {
+          suspects.add(new BadRowSearch.Suspect(targets.get(i).tableName(), piece));
+        }
+      }
+    } catch (IsochronException e) {
+      first.addSuppressed(e);
+      return first;
+    }
+    return new BadRowSearch(connections, setUp, partsUsed, progress)
+        .widen(first, suspects, senders);
+  }
+
+  private static List<List<Piece>> piecesOf(List<List<List<Piece>>> tables) {
+    List<List<Piece>> pieces = new ArrayList<>();
+    for (List<List<Piece>> files : tables) {
+      pieces.add(joined(files));
+    }
+    return pieces;
+  }
+
+  /** For each table, those of its files, from those of all the pieces. */
+  private List<long[]> digests(List<List<List<Piece>>> files, long[] shares) {
+    List<long[]> all = new ArrayList<>();
+    for (int table = 0, piece = 0; table < files.size(); table++) {
+      long[] digests = new long[files.get(table).size()];
+      for (int file = 0; file < digests.length; file++) {
+        int pieces = files.get(table).get(file).size();
+        digests[file] = pieces == 0 ? portions.get(table).inputs().sources().get(file).digest() : 0;
+        for (int left = pieces; left > 0; left--) {
+          digests[file] += shares[piece++];
+        }
+      }
+      all.add(digests);
+    }
+    return all;
+  }
+
+  private List<Target> targets(WireConnection owner) throws SQLException {
+    List<Target> targets = new ArrayList<>();
+    List<String> names = new ArrayList<>();
+    for (Portion portion : portions) {
+      if (!targets.isEmpty()) {
+        owner.ask(Target.query(portion));
+      }
+      Target target = Target.of(owner.answer());
+      if (names.contains(target.storedName())) {
+        throw SqlState.INVALID_PARAMETER.error(
+            "the folders %s and %s mean one table; put their files together"
+                .formatted(
+                    portions.get(names.indexOf(target.storedName())).tableName(),
+                    portion.tableName()));
+      }
+      names.add(target.storedName());
+      targets.add(target);
+    }
+    return targets;
   }
 
   /** The settings of the connection that commits a replacement, each with its semicolon. */
-  private static String toReplace(Owner owner, Target target) throws SQLException {
+  private static String toReplace(Owner owner, List<Target> targets) throws SQLException {
+    StringJoiner ids = new StringJoiner(",", "SET replaced_table = '", "'; ").setEmptyValue("");
+    for (Target target : targets) {
+      owner
+          .run(
+              "SELECT table_id FROM sys.tables WHERE table_name = "
+                  + Sql.literal(target.storedName()))
+          .forEach(ids::add);
+    }
     // Comparing takes as long as it takes. If this process dies, the connection closes.
-    String patient = "SET idle_in_transaction_session_timeout = 0; ";
-    // A delete can come back to the table's own rows only if it is both a parent and a child.
-    String hasKey =
-        " AND EXISTS (SELECT 1 FROM pg_constraint WHERE contype = 'f' AND to_regclass("
-            + Sql.literal(Sql.table(target.tableName()))
-            + ") = ";
-    List<String> id =
-        owner.run(
-            "SELECT table_id FROM sys.tables WHERE table_name = "
-                + Sql.literal(target.storedName())
-                + hasKey
-                + "conrelid)"
-                + hasKey
-                + "confrelid)");
-    return id.isEmpty() ? patient : patient + "SET replaced_table = " + id.getFirst() + "; ";
+    return "SET idle_in_transaction_session_timeout = 0; " + ids;
   }
 
   /** If that write is committing, exactly one of the two wins, and the label then says which. */
@@ -185,26 +274,38 @@ final class Attempt implements AutoCloseable {
   /**
    * Takes the label and the table, whose columns then cannot change, and asks for the write's id.
    */
-  private TableColumns open(WireConnection owner) throws SQLException {
+  private List<TableColumns> open(WireConnection owner) throws SQLException {
     String label = requireNonNull(load.label());
-    String table = Sql.table(load.tableName());
-    owner.ask("BEGIN; SET LOCAL label = " + Sql.literal(label) + "; LOCK TABLE " + table);
-    owner.askToDescribe("SELECT * FROM " + table);
-    boolean mayBeExport = load.dialect().asWritten();
-    if (mayBeExport) {
-      owner.ask(
-          "SELECT 1 FROM pg_attribute WHERE attnotnull AND attnum > 0 AND attrelid = "
-              + Sql.literal(table)
-              + "::regclass");
+    StringJoiner tables = new StringJoiner(", ");
+    for (Portion portion : portions) {
+      tables.add(portion.sql());
     }
-    // Opens the write to other connections, while the files' heads are being read.
-    owner.ask("SELECT write_id()");
-    owner.ask(Target.query(load));
-    owner.answer();
-    opened = true;
-    watchdog.watch(label);
-    return new TableColumns(
-        load.tableName(), owner.description(), mayBeExport && owner.answer().isEmpty());
+    owner.ask("BEGIN; SET LOCAL label = " + Sql.literal(label) + "; LOCK TABLE " + tables);
+    boolean mayBeExport = load.dialect().asWritten();
+    List<TableColumns> columns = new ArrayList<>();
+    for (Portion portion : portions) {
+      owner.askToDescribe("SELECT * FROM " + portion.sql());
+      if (mayBeExport) {
+        owner.ask(
+            "SELECT 1 FROM pg_attribute WHERE attnotnull AND attnum > 0 AND attrelid = "
+                + Sql.literal(portion.sql())
+                + "::regclass");
+      }
+      if (columns.size() == portions.size() - 1) {
+        // Opens the write to other connections, while the files' heads are being read.
+        owner.ask("SELECT write_id()");
+        owner.ask(Target.query(portions.getFirst()));
+      }
+      if (!opened) {
+        owner.answer();
+        opened = true;
+        watchdog.watch(label);
+      }
+      columns.add(
+          new TableColumns(
+              portion.tableName(), owner.description(), mayBeExport && owner.answer().isEmpty()));
+    }
+    return columns;
   }
 
   /** The table is held, so no load into it commits between this look and this load's end. */
@@ -235,22 +336,25 @@ final class Attempt implements AutoCloseable {
     return "SET TimeZone = " + Sql.literal(zone.equals("Z") ? "UTC" : zone) + "; ";
   }
 
+  /** Sends each table's pieces, and returns the digests of all, one after another. */
   private long[] send(
-      Owner holder, Target target, String setUp, TableColumns columns, List<Piece> pieces)
+      Owner holder, String setUp, List<TableColumns> tables, List<List<Piece>> ofTables)
       throws SQLException {
+    List<Piece> pieces = new ArrayList<>();
+    List<Transfers> transfers = new ArrayList<>();
     // A piece that has to be decoded here is slow, so more of those go at once.
     boolean areUnread = true;
-    for (Piece piece : pieces) {
-      areUnread &= piece.isSentAsStored();
+    for (int i = 0; i < tables.size(); i++) {
+      Transfers ofTable = new Transfers(tables.get(i), load.dialect().zone(), choice, progress);
+      for (Piece piece : ofTables.get(i)) {
+        areUnread &= piece.isSentAsStored();
+        pieces.add(piece);
+        transfers.add(ofTable);
+      }
     }
-    Transfers transfers = new Transfers(columns, load.dialect().zone(), choice, progress);
+    partsUsed = pieces.size();
     return streams.send(
-        holder,
-        target.tableName(),
-        setUp,
-        transfers,
-        pieces,
-        areUnread || load.streams() > 0 ? senders : 2 * senders);
+        holder, setUp, transfers, pieces, areUnread || load.streams() > 0 ? senders : 2 * senders);
   }
 
   /** Frees the table before the failure is told, as closing the connection would a moment after. */
@@ -263,12 +367,34 @@ final class Attempt implements AutoCloseable {
   }
 
   private long[] replace(
-      Owner holder, Target target, String setUp, TableColumns columns, List<List<Piece>> files)
+      Owner holder,
+      List<Target> targets,
+      String setUp,
+      List<TableColumns> tables,
+      List<List<List<Piece>>> files)
+      throws SQLException {
+    holder.set(toReplace(holder, targets));
+    LongStream.Builder digests = LongStream.builder();
+    List<List<Piece>> changes = new ArrayList<>();
+    for (int i = 0; i < targets.size(); i++) {
+      holder.run("LOCK TABLE " + Sql.table(targets.get(i).tableName()));
+      Differences differences =
+          differences(holder, portions.get(i), targets.get(i), tables.get(i), files.get(i));
+      LongStream.of(differences.read(joined(files.get(i)), load.dialect().zone(), turn, progress))
+          .forEach(digests);
+      changes.add(differences.changes());
+    }
+    send(holder, setUp, tables, changes);
+    return digests.build().toArray();
+  }
+
+  private Differences differences(
+      Owner holder, Portion portion, Target target, TableColumns columns, List<List<Piece>> files)
       throws SQLException {
     int empty = files.indexOf(List.<Piece>of());
     if (empty >= 0 && load.dialect().header()) {
       throw SqlState.BAD_COPY_FORMAT.error(
-          inputs.sources().get(empty).name()
+          portion.inputs().sources().get(empty).name()
               + " is empty, without even a header, so --replace does not trust it");
     }
     String ofTable =
@@ -284,30 +410,36 @@ final class Attempt implements AutoCloseable {
     if (key.isEmpty()) {
       throw SqlState.NOT_SUPPORTED.error(
           "--replace compares rows by their primary key, and %s has none"
-              .formatted(load.tableName()));
+              .formatted(portion.tableName()));
     }
     List<String> required =
         holder.run(
             "SELECT column_name FROM information_schema.columns"
                 + ofTable
                 + " AND is_nullable = 'NO'");
-    Differences differences =
-        new Differences(
-            connections,
-            new TableColumns(target.tableName(), columns.fields()),
-            key,
-            required,
-            scratch);
-    long[] digests = differences.read(joined(files), load.dialect().zone(), turn, progress);
-    send(holder, target, setUp, columns, differences.changes());
-    return digests;
+    return new Differences(readers, columns, key, required, scratch);
   }
 
-  private long commit(Owner owner, String fingerprint) throws SQLException {
-    sentFingerprint = fingerprint;
+  private long rehearse(Owner owner, Inspection inspection) throws SQLException {
+    long changes = owner.run(inspection::run);
+    owner.run("ROLLBACK");
+    notes.accept(String.format(Locale.ROOT, "the load would save %,d changes", changes));
+    return 0;
+  }
+
+  private long commit(Owner owner, @Nullable Inspection inspection, String fingerprint)
+      throws SQLException {
     String stored = fingerprint + (load.deltaBytes() > 0 ? Loader.PART : "");
     try {
-      return owner.run(connection -> commitOn(connection, stored));
+      return owner.run(
+          connection -> {
+            // A connection that resumes the write derives its rows anew, so those are checked anew.
+            if (inspection != null) {
+              inspection.run(connection);
+            }
+            sentFingerprint = fingerprint;
+            return commitOn(connection, stored);
+          });
     } catch (SQLException e) {
       if (!Gateways.isGatewayTrouble(e) && !ServerError.is(e, SqlState.OUTCOME_UNKNOWN)) {
         throw e;
@@ -351,6 +483,7 @@ final class Attempt implements AutoCloseable {
     streams.abandon();
     watchdog.stop();
     connections.close();
+    readers.close();
     progress.close();
     scratch.close();
   }

@@ -14,12 +14,10 @@ import io.isochron.client.wire.ServerError;
 import io.isochron.client.wire.WireConnection;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import io.isochron.loader.input.Folder;
 import io.isochron.loader.input.Inputs;
 import io.isochron.loader.input.Piece;
 import io.isochron.loader.input.Scratch;
 import io.isochron.loader.input.Source;
-import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.sql.SQLException;
@@ -54,7 +52,7 @@ public final class Loader {
   /** The label of the part before this one. */
   private final @Nullable String previous;
 
-  private final Inputs inputs;
+  private final List<Portion> portions;
   private final int streams;
   private final Consumer<String> notes;
   private final Runnable beforeCommit;
@@ -86,7 +84,7 @@ public final class Loader {
       Load given,
       @Nullable String twin,
       @Nullable String previous,
-      List<Source> sources,
+      List<Portion> portions,
       Consumer<String> notes,
       Runnable beforeCommit) {
     this.beforeCommit = beforeCommit;
@@ -104,16 +102,18 @@ public final class Loader {
     labelUnchecked = labelGiven;
     label = given.label() != null ? given.label() : "load-" + UUID.randomUUID();
     load = given.labelled(label);
-    streams =
-        given.streams() > 0
-            ? given.streams()
-            : Math.clamp(2L * gateways.gatewayCount(), LEAST_STREAMS, MOST_STREAMS);
+    streams = streamsOf(given, gateways);
+    this.portions = portions;
+  }
 
-    inputs = new Inputs(sources, sources.size() == given.files().size(), streams);
+  private static int streamsOf(Load load, Connections gateways) {
+    return load.streams() > 0
+        ? load.streams()
+        : Math.clamp(2L * gateways.gatewayCount(), LEAST_STREAMS, MOST_STREAMS);
   }
 
   /**
-   * Returns the delta that holds the files, or the last of them.
+   * Returns the delta that holds the files, or the last of them; or 0 after a dry run.
    *
    * @param notes is told what was concluded about a file, and why the load tries again
    * @throws SQLException with SQLSTATE 40003 if the outcome is unknown, and any other if nothing
@@ -126,20 +126,17 @@ public final class Loader {
 
   /** The same, with a last check of each write. If that throws, the write is not saved. */
   public static long load(
-      ConnectionSettings settings, Load given, Consumer<String> notes, Runnable beforeCommit)
+      ConnectionSettings settings, Load load, Consumer<String> notes, Runnable beforeCommit)
       throws SQLException {
     try (Scratch scratch = new Scratch()) {
-      Load load = given.withFiles(Folder.files(given.files(), notes));
+
       Connections gateways = new Connections(new Gateways(settings), new Login(settings));
-      List<Source> sources = new ArrayList<>();
-      for (Path file : load.files()) {
-        sources.add(Source.of(file, scratch));
-      }
+      List<Portion> portions = Portion.of(load, streamsOf(load, gateways), scratch, notes);
       if (load.deltaBytes() > 0) {
-        return loadInParts(gateways, load, sources, notes, beforeCommit);
+        return loadInParts(gateways, load, portions.getFirst(), notes, beforeCommit);
       }
       String twin = load.label() == null ? null : labelOfPart(load, 1);
-      return new Loader(gateways, load, twin, null, sources, notes, beforeCommit).run();
+      return new Loader(gateways, load, twin, null, portions, notes, beforeCommit).run();
     } catch (IsochronException e) {
       throw asSql(e);
     }
@@ -151,12 +148,9 @@ public final class Loader {
 
   /** Each part has a label of its own, so a second run passes over those that have committed. */
   private static long loadInParts(
-      Connections gateways,
-      Load load,
-      List<Source> sources,
-      Consumer<String> notes,
-      Runnable beforeCommit)
+      Connections gateways, Load load, Portion whole, Consumer<String> notes, Runnable beforeCommit)
       throws SQLException {
+    List<Source> sources = whole.inputs().sources();
     long delta = 0;
     for (int from = 0, part = 1; from < sources.size(); part++) {
       int to = from;
@@ -165,6 +159,9 @@ public final class Loader {
         bytes += sources.get(to++).size();
       } while (to < sources.size() && bytes + sources.get(to).size() <= load.deltaBytes());
       String label = labelOfPart(load, part);
+      Inputs some =
+          new Inputs(
+              sources.subList(from, to), to - from == sources.size(), streamsOf(load, gateways));
       try {
         delta =
             new Loader(
@@ -172,7 +169,7 @@ public final class Loader {
                     load.labelled(label),
                     load.label(),
                     part == 1 ? null : labelOfPart(load, part - 1),
-                    sources.subList(from, to),
+                    List.of(new Portion(whole.tableName(), some)),
                     notes,
                     beforeCommit)
                 .run();
@@ -205,7 +202,7 @@ public final class Loader {
     }
   }
 
-  private static SQLException asSql(IsochronException failure) {
+  static SQLException asSql(IsochronException failure) {
     return new SQLException(failure.getMessage(), failure.state().code(), failure);
   }
 
@@ -251,7 +248,7 @@ public final class Loader {
             wasCutShort ? gateways.anotherWatchful() : gateways.anotherImpatient(),
             turn,
             load,
-            inputs,
+            portions,
             streams,
             notes);
     try (attempt) {
@@ -287,8 +284,9 @@ public final class Loader {
    */
   private long earlierDelta() throws SQLException {
     List<String> row;
-    Target target;
-    long createdDelta;
+    List<Target> targets = new ArrayList<>();
+    long createdDelta = 0;
+    String youngest = "";
     try (Connections own = gateways.another()) {
       WireConnection connection = own.open(turn, Retries.RECOVERY);
       row =
@@ -298,15 +296,22 @@ public final class Loader {
       if (!labelGiven) {
         return Long.parseLong(row.getFirst());
       }
-      List<String> found = connection.run(Target.query(load));
-      target = found.isEmpty() ? null : Target.of(found);
-      List<String> created =
-          target == null
-              ? List.of()
-              : connection.run(
+      for (Portion portion : portions) {
+        List<String> found = connection.run(Target.query(portion));
+        List<String> created = List.of();
+        if (!found.isEmpty()) {
+          targets.add(Target.of(found));
+          created =
+              connection.run(
                   "SELECT created_delta FROM sys.tables WHERE table_name = "
-                      + Sql.literal(target.storedName()));
-      createdDelta = created.isEmpty() ? Long.MAX_VALUE : Long.parseLong(created.getFirst());
+                      + Sql.literal(targets.getLast().storedName()));
+        }
+        long since = created.isEmpty() ? Long.MAX_VALUE : Long.parseLong(created.getFirst());
+        if (since > createdDelta) {
+          createdDelta = since;
+          youngest = portion.tableName();
+        }
+      }
     }
     long delta = Long.parseLong(row.getFirst());
     String committed = String.valueOf(row.getLast()).replace(PART, "");
@@ -314,21 +319,31 @@ public final class Loader {
       return delta;
     }
     inDoubt = false;
-    long[] digests = inputs.sources().parallelStream().mapToLong(Source::digest).toArray();
+    List<long[]> digests =
+        portions.stream()
+            .map(it -> it.inputs().sources().parallelStream().mapToLong(Source::digest).toArray())
+            .toList();
     // Up to format 3, a fingerprint had the table's name as it was typed.
+    Portion first = portions.getFirst();
     boolean isSame =
-        target != null
-            && (committed.equals(fingerprint(load, inputs, target.origin(), digests))
-                || committed.equals(
-                        fingerprint(load, inputs, Sql.plainName(load.tableName()), digests))
+        targets.size() == portions.size()
+            && (committed.equals(fingerprint(load, portions, targets, digests))
+                || portions.size() == 1
+                    && committed.equals(
+                        fingerprint(
+                            load,
+                            first.inputs(),
+                            Sql.plainName(first.tableName()),
+                            digests.getFirst()))
                     && createdDelta <= delta
-                    && ("," + row.get(1) + ",").contains("," + target.storedName() + ",")
-                    && hadItsName(target, delta));
+                    && ("," + row.get(1) + ",")
+                        .contains("," + targets.getFirst().storedName() + ",")
+                    && hadItsName(targets.getFirst(), delta));
     if (!isSame) {
       String how =
           createdDelta > delta
               ? "to a table \"%s\" that has since been dropped, or to another table"
-                  .formatted(load.tableName())
+                  .formatted(youngest)
               : "with other input, or to another table";
       throw new SQLException(
           "the label %s was committed as delta %d %s; use a new label".formatted(label, delta, how),
@@ -337,7 +352,7 @@ public final class Loader {
     notes.accept(
         "nothing was loaded now: the label %s committed these files as delta %d, which later deltas may have changed or reverted; to load them again, use a new label"
             .formatted(label, delta));
-    return delta;
+    return load.isDryRun() ? 0 : delta;
   }
 
   private boolean hadItsName(Target target, long delta) throws SQLException {
@@ -349,15 +364,28 @@ public final class Loader {
     }
   }
 
-  /** Equal for loads of the same content, in the same order, read alike into the same table. */
-  static String fingerprint(Load load, Inputs inputs, String table, long[] fileDigests) {
-    String input =
+  /** Equal for loads of the same content, in the same order, read alike into the same tables. */
+  static String fingerprint(
+      Load load, List<Portion> portions, List<Target> targets, List<long[]> fileDigests) {
+    List<String> each = new ArrayList<>();
+    for (int i = 0; i < portions.size(); i++) {
+      each.add(
+          fingerprint(load, portions.get(i).inputs(), targets.get(i).origin(), fileDigests.get(i)));
+    }
+    return each.size() == 1 ? each.getFirst() : digestOf(String.join("\n", each));
+  }
+
+  private static String fingerprint(Load load, Inputs inputs, String table, long[] fileDigests) {
+    return digestOf(
         String.join(
             "\n",
             table,
             load.dialect().signature(),
             String.valueOf(load.replace()),
-            Arrays.toString(fileDigests).concat(inputs.partitions()));
+            Arrays.toString(fileDigests).concat(inputs.partitions())));
+  }
+
+  private static String digestOf(String input) {
     try {
       byte[] digest = MessageDigest.getInstance("SHA-256").digest(input.getBytes(UTF_8));
       return HexFormat.of().formatHex(digest, 0, 16);

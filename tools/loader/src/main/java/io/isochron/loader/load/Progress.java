@@ -22,6 +22,8 @@ final class Progress implements AutoCloseable {
   private final @Nullable PrintStream terminal;
   private final Map<String, Long> phases = new LinkedHashMap<>();
   private boolean closed;
+  private volatile String lastStep = "saving";
+  private volatile String step = "";
 
   /** The launcher says whether standard error is a terminal, since Java cannot tell. */
   Progress(long total) {
@@ -52,6 +54,18 @@ final class Progress implements AutoCloseable {
     phases.put(phase, System.currentTimeMillis());
   }
 
+  /** What the load is doing, once it has read all. */
+  void doing(String what) {
+    lastStep = what;
+  }
+
+  /** The input is read again, for another purpose. */
+  void startOver(String purpose) {
+    step = ", " + purpose;
+    lastStep = purpose;
+    done.set(0);
+  }
+
   long done() {
     return done.get();
   }
@@ -66,7 +80,7 @@ final class Progress implements AutoCloseable {
           100 * read / Math.max(1, total),
           total / MEGABYTE,
           read / MEGABYTE / ((System.nanoTime() - started) / 1e9),
-          read == total ? ", saving" : "");
+          read == total ? ", " + lastStep : step);
     }
     return !closed;
   }

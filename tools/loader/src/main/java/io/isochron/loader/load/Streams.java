@@ -37,14 +37,14 @@ final class Streams {
    * What to send.
    *
    * @param setUp statements that join the write, each with its semicolon
+   * @param transfers for each piece, those of its table
    * @param senders how many pieces are read at once. Further connections meanwhile wait for a piece
    *     to reach the nodes.
    */
   private record Job(
       Owner owner,
-      String table,
       String setUp,
-      Transfers transfers,
+      List<Transfers> transfers,
       List<Piece> pieces,
       Parts<WireConnection> parts,
       Semaphore senders,
@@ -111,14 +111,12 @@ final class Streams {
   }
 
   /** Returns each piece's digest once all are staged. */
-  long[] send(
-      Owner owner, String table, String setUp, Transfers transfers, List<Piece> pieces, int senders)
+  long[] send(Owner owner, String setUp, List<Transfers> transfers, List<Piece> pieces, int senders)
       throws SQLException {
     AtomicLongArray digests = new AtomicLongArray(pieces.size());
     Parts<WireConnection> parts = new Parts<>(sizesOf(pieces), System::nanoTime);
     Job given =
-        new Job(
-            owner, table, setUp, transfers, pieces, parts, new Semaphore(senders, true), digests);
+        new Job(owner, setUp, transfers, pieces, parts, new Semaphore(senders, true), digests);
     job.complete(Optional.of(given));
     try {
       oversee(given);
@@ -309,6 +307,7 @@ final class Streams {
 
     private void copy(Job given, Try<WireConnection> own, boolean isRepeat) throws SQLException {
       Piece piece = given.pieces.get(own.part);
+      String table = given.transfers.get(own.part).table();
       int turns = isRepeat ? 0 : 1;
       // A COPY that began before its turn could run into the idle timeout.
       if (turns > 0) {
@@ -317,14 +316,14 @@ final class Streams {
       Transfers.Transfer transfer = null;
       try {
         try {
-          transfer = given.transfers.of(piece, connection);
+          transfer = given.transfers.get(own.part).of(piece, connection);
           given.parts.time(own, transfer);
           transfer.begin(
               "SET write_part = "
                   + own.part
                   + "; "
                   + given.setUp
-                  + transfer.form().statement(given.table));
+                  + transfer.form().statement(table));
           given.digests.set(own.part, transfer.send());
         } finally {
           if (transfer != null) {
@@ -337,14 +336,16 @@ final class Streams {
         if (transfer != null) {
           transfer.undo();
         }
-        throw e instanceof ServerError refusal && refusal.line(given.table) != 0
-            ? new Refused(piece, refusal, refusal.line(given.table))
+        throw e instanceof ServerError refusal && refusal.line(table) != 0
+            ? new Refused(piece, refusal, refusal.line(table))
             : e;
       }
     }
   }
 
-  /** A line that was refused. Finding its place may take a while, so the write ends first. */
+  /**
+   * A line that was refused. Finding its place may take a while, so the other streams end first.
+   */
   static final class Refused extends SQLException {
     private static final long serialVersionUID = 1;
 

@@ -10,9 +10,9 @@ import java.util.List;
  */
 record Target(String schema, String name, String origin) {
   /** Gives one row for {@link #of}, or none if there is no such table. */
-  static String query(Load load) {
+  static String query(Portion portion) {
     return "SELECT nspname, relname, table_origin(quote_ident(nspname) || '.' || quote_ident(relname)) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass("
-        + Sql.literal(Sql.table(load.tableName()))
+        + Sql.literal(portion.sql())
         + ")";
   }
 

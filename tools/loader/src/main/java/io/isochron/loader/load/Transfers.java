@@ -23,6 +23,11 @@ final class Transfers {
     this.progress = progress;
   }
 
+  /** As a {@code Sql.tableName}. */
+  String table() {
+    return table.table();
+  }
+
   Transfer of(Piece piece, WireConnection connection) {
     return new Transfer(piece, connection);
   }

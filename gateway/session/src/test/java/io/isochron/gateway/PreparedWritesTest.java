@@ -1,0 +1,106 @@
+package io.isochron.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.core.error.SqlState;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The connection that is to commit a shared write can read it first, and no other ever does. */
+class PreparedWritesTest extends GatewayTest {
+  private String begin() throws SQLException {
+    return one.run("BEGIN; SELECT write_id()");
+  }
+
+  @Test
+  void itsQueriesSeeWhatItsCommitSaves() throws SQLException {
+    String write = begin();
+    part(write, 1).run("UPSERT INTO # (id, n) VALUES (3, 31), (4, 40)");
+    Sql joined = part(write, 0);
+    joined.run("UPSERT INTO # VALUES (3, 'c', 30)");
+    one.run("DELETE FROM # WHERE id = 1");
+    assertThat(one.run("SELECT prepare_write()")).isEqualTo("4");
+
+    String wanted = "2,b,20;3,c,31;4,null,40";
+    assertThat(one.rows()).isEqualTo(wanted);
+    assertThat(one.run("SELECT count(*), sum(n) FROM #")).isEqualTo("3,91");
+    for (int i = 0; i < 10; i++) {
+      assertThat(one.run("SELECT name FROM # WHERE id = 3")).isEqualTo("c");
+      assertThat(one.run("SELECT name FROM # WHERE id = 1")).isEmpty();
+    }
+    assertThat(one.run("SELECT sum(n) FROM # FOR SYSTEM_TIME AS OF DELTA " + loaded))
+        .isEqualTo("30");
+    assertThat(two.rows()).isEqualTo("1,a,10;2,b,20");
+    two.refuses(SqlState.NO_ACTIVE_TRANSACTION, "SELECT prepare_write()");
+    one.run("SELECT prepare_write(); COMMIT");
+    assertThat(two.rows()).isEqualTo(wanted);
+  }
+
+  @Test
+  void theySeeWhatForeignKeysDoAndABrokenOneFailsAtOnce() throws SQLException {
+    one.run("CREATE TABLE #c (id INT PRIMARY KEY, parent BIGINT REFERENCES # ON DELETE CASCADE)");
+    one.run("INSERT INTO #c VALUES (1, 1), (2, 2)");
+    part(begin(), 0).run("UPSERT INTO #c VALUES (3, 9)");
+    one.refuses(SqlState.FOREIGN_KEY_VIOLATION, "SELECT prepare_write()");
+    one.run("ROLLBACK");
+
+    part(begin(), 0).run("DELETE FROM # WHERE id = 1");
+    one.run("SELECT prepare_write()");
+    assertThat(one.run("TABLE #c")).isEqualTo("2,2");
+    one.run("COMMIT");
+    assertThat(two.run("TABLE #c")).isEqualTo("2,2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPSERT INTO # VALUES (9, 'z', 9)",
+        "UPSERT INTO # (id, n) VALUES (9, 9)",
+        "ALTER TABLE # ADD more INT",
+        "COPY # FROM STDIN"
+      })
+  void itTakesNoMoreChanges(String change) throws SQLException {
+    part(begin(), 0).run("UPSERT INTO # VALUES (3, 'c', 30)");
+    one.run("SELECT prepare_write(); SAVEPOINT later");
+    one.refuses(SqlState.ACTIVE_TRANSACTION, change);
+    one.run("ROLLBACK TO later; COMMIT");
+    assertThat(two.rows()).isEqualTo("1,a,10;2,b,20;3,c,30");
+  }
+
+  @Test
+  void rowsThatItsQueriesHaveNotSeenAreNeverSaved() throws SQLException {
+    String write = begin();
+    part(write, 0).run("UPSERT INTO # VALUES (3, 'c', 30)");
+    one.run("SELECT prepare_write()");
+    part(write, 1).run("UPSERT INTO # VALUES (4, 'd', 40)");
+    assertThat(one.run("SELECT max(id) FROM #")).isEqualTo("3");
+    one.refuses(SqlState.ROLLED_BACK, "COMMIT");
+    assertThat(two.rows()).isEqualTo("1,a,10;2,b,20");
+  }
+
+  @Test
+  void itCannotGoBackToBeforeItWasPrepared() throws SQLException {
+    begin();
+    one.run("SAVEPOINT early; UPSERT INTO # (id, n) VALUES (1, 11); SELECT prepare_write()");
+    one.refuses(SqlState.NOT_SUPPORTED, "ROLLBACK TO early");
+    one.run("ROLLBACK");
+    assertThat(two.rows()).isEqualTo("1,a,10;2,b,20");
+  }
+
+  @Test
+  void aConnectionThatResumesItPreparesItAnew() throws SQLException {
+    String write = begin();
+    part(write, 0).run("UPSERT INTO # VALUES (3, 'c', 30)");
+    part(write, 1).run("UPSERT INTO # (id, n) VALUES (3, 31)");
+    one.run("SELECT prepare_write()");
+    assertThat(one.run("SELECT sum(n) FROM #")).isEqualTo("61");
+    two.run("BEGIN; SELECT resume_write(" + write + ")");
+    two.run("SELECT prepare_write()");
+    assertThat(two.run("SELECT * FROM # WHERE id = 3")).isEqualTo("3,c,31");
+    two.run("COMMIT");
+    one.refuses(SqlState.NOT_PERMITTED, "COMMIT");
+    assertThat(two.rows()).isEqualTo("1,a,10;2,b,20;3,c,31");
+  }
+}
