@@ -301,9 +301,21 @@ public sealed interface Command {
    * exactly the sum of {@code own} and the closed streams.
    *
    * @param own what the write's first stream staged, which needs no entries of its own
+   * @param leftOut how many upserts {@code newer_by} has left out
+   * @param leftOutOfSeals those of them that the seals' manifests count among their rows
    */
-  record Commit(long write, List<Staged> own, List<Seal> seals, @Nullable String fingerprint)
-      implements Command {}
+  record Commit(
+      long write,
+      List<Staged> own,
+      List<Seal> seals,
+      @Nullable String fingerprint,
+      @Since(5) long leftOut,
+      @Since(5) long leftOutOfSeals)
+      implements Command {
+    public Commit(long write, List<Staged> own, List<Seal> seals, @Nullable String fingerprint) {
+      this(write, own, seals, fingerprint, 0, 0);
+    }
+  }
 
   /**
    * A few changes to one shard.
@@ -314,7 +326,13 @@ public sealed interface Command {
   record Rows(int table, int shard, int changes, byte[] packed) {}
 
   /** Commits a write that was never shared and has staged nothing, with all its rows. */
-  record CommitRows(long write, List<Rows> rows, @Nullable String fingerprint) implements Command {}
+  record CommitRows(
+      long write, List<Rows> rows, @Nullable String fingerprint, @Since(5) long leftOut)
+      implements Command {
+    public CommitRows(long write, List<Rows> rows, @Nullable String fingerprint) {
+      this(write, rows, fingerprint, 0);
+    }
+  }
 
   /** Opens a write and commits it with all its rows, or is refused as the open would be. */
   record WriteRows(OpenLate open, List<Rows> rows, @Nullable String fingerprint)

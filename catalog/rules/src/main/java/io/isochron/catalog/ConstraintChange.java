@@ -21,6 +21,10 @@ public sealed interface ConstraintChange {
   @Since(5)
   record Enforce(String name, boolean enforced) implements ConstraintChange {}
 
+  /** Names the column that an upsert may not lower, or none. */
+  @Since(5)
+  record SetNewerBy(@Nullable String column) implements ConstraintChange {}
+
   /** Gives a column a constant default, a computed one, or none. */
   record SetDefault(String column, @Nullable String constant, @Nullable ComputedDefault computed)
       implements ConstraintChange {}

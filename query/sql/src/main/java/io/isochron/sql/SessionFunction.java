@@ -20,7 +20,7 @@ public enum SessionFunction {
   LAST_READ_DELTA(BIGINT),
   LAST_COMMIT_DELTA(BIGINT),
   WRITE_ID(BIGINT),
-  /** Returns how many changes the write was sent. */
+  /** Returns how many changes the write has. */
   PREPARE_WRITE(BIGINT),
   TAGGED_DELTA(BIGINT, TEXT),
   /** Returns its argument. */

@@ -48,7 +48,7 @@ public final class ChangeFold {
   private final int[] previous;
 
   /** The last change to each key, in key order. */
-  private final int[] last;
+  private int[] last;
 
   /**
    * Takes the changes to some keys, chunk by chunk in the order in which they take effect.
@@ -79,6 +79,56 @@ public final class ChangeFold {
           i > 0 && keys.compare(order[i], keys, order[i - 1]) == 0 ? order[i - 1] : -1;
     }
     last = Arrays.copyOf(order, KeySort.keepLast(keys, order, 0, order.length));
+  }
+
+  /** Each key, ascending. */
+  public BytesVector keys() {
+    return (BytesVector) all.keys().select(last, last.length);
+  }
+
+  /**
+   * Forgets the conditional upserts that would lower a column, and returns how many.
+   *
+   * @param committed the column for each of its {@link #keys}; NULL where there is no row
+   */
+  public int leaveOutLate(int column, Vector committed, NewerBy.Order order) {
+    NewerBy row = new NewerBy(order);
+    Vector values = all.column(column);
+    boolean[] keeps = chunksThatKeep(column);
+    int[] chain = new int[patches.size()];
+    int leftOut = 0;
+    int keysLeft = 0;
+    for (int key = 0; key < last.length; key++) {
+      int length = 0;
+      for (int change = last[key]; change >= 0; change = previous[change]) {
+        chain[length++] = change;
+      }
+      row.set(committed, key);
+      int kept = -1;
+      while (length > 0) {
+        int change = chain[--length];
+        Patch patch = patches.get(chunkOf[change]);
+        if (isDelete(change)) {
+          row.clear();
+        } else if (keeps[chunkOf[change]] && kept >= 0) {
+          if (isDelete(kept)) {
+            row.set(defaultsOfChunk.apply(chunkOf[change]).defaults(column, 1), 0);
+          }
+        } else if (patch == null || !patch.isConditional()) {
+          row.set(values, change);
+        } else if (!row.offer(values, change)) {
+          leftOut++;
+          continue;
+        }
+        previous[change] = kept;
+        kept = change;
+      }
+      if (kept >= 0) {
+        last[keysLeft++] = kept;
+      }
+    }
+    last = Arrays.copyOf(last, keysLeft);
+    return leftOut;
   }
 
   /** One change for each key, in key order. */

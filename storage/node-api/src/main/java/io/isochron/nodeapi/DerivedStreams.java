@@ -3,6 +3,7 @@ package io.isochron.nodeapi;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Manifest.StreamRange;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * The ids of the streams for what a COMMIT derives from its write's statements. They come after
@@ -11,6 +12,16 @@ import java.util.List;
  */
 public final class DerivedStreams {
   public static final long FIRST = 1L << 62;
+
+  /**
+   * A derived stream's chunks are numbered from 0 for folded rows, and from here for a shard that
+   * is stated anew. Such a shard's chunks from the statements are in its manifest, but count for
+   * nothing.
+   */
+  public static final int FIRST_RESTATED = 1 << 29;
+
+  /** From here on, its chunks are those of foreign keys' actions. */
+  public static final int FIRST_OF_ACTIONS = 1 << 30;
 
   /** A gateway of format 4 or less takes this one, unless it has resumed the write. */
   private static final long WITHOUT_EPOCH = Long.MAX_VALUE;
@@ -34,5 +45,16 @@ public final class DerivedStreams {
     return Manifest.discarding(
         List.of(
             new StreamRange(FIRST, of(epoch) - 1), new StreamRange(WITHOUT_EPOCH, WITHOUT_EPOCH)));
+  }
+
+  /** Those of a shard's chunks, which are in the order of their places, that take effect. */
+  public static <T> List<T> inEffect(List<T> chunks, Function<T, StagedChunk.Place> places) {
+    for (int i = chunks.size() - 1, first = -1; ; i--) {
+      StagedChunk.Place place = i < 0 ? null : places.apply(chunks.get(i));
+      if (place == null || !isDerived(place.stream())) {
+        return first < 0 ? chunks : chunks.subList(first, chunks.size());
+      }
+      first = place.sequence() >= FIRST_RESTATED && place.sequence() < FIRST_OF_ACTIONS ? i : first;
+    }
   }
 }

@@ -1,5 +1,4 @@
 package io.isochron.simulation;
-import io.isochron.gateway.change.TemporaryTables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,6 +14,7 @@ import io.isochron.executor.exchange.ReportPool;
 import io.isochron.gateway.SqlSession;
 import io.isochron.gateway.change.ChangeLayout;
 import io.isochron.gateway.change.ReferentialActions;
+import io.isochron.gateway.change.TemporaryTables;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
@@ -88,7 +88,13 @@ final class SqlClient implements Client {
     User admin = gateway.catalog().state().access().user(User.ADMIN);
     return new SqlSession(
         new SessionState(
-            cluster, startup, admin, this, ChangeLayout::rulesOf, ReferentialActions::beforeCommit, TemporaryTables::beforeCommit),
+            cluster,
+            startup,
+            admin,
+            this,
+            ChangeLayout::rulesOf,
+            ReferentialActions::beforeCommit,
+            TemporaryTables::beforeCommit),
         plans);
   }
 

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param constraints in the order in which they were added; an older table's key is not among them
  * @param shards how many the table has, or 0 for the default
  * @param fillings of the columns that were added to the table from format 5 on, by their ids
+ * @param newerBy the id of the column that an upsert may not lower, or 0
  */
 public record Schema(
     List<Column> columns,
@@ -35,7 +36,8 @@ public record Schema(
     @Since(3) Map<Integer, ComputedDefault> defaults,
     @Since(3) List<Constraint> constraints,
     @Since(3) int shards,
-    @Since(5) Map<Integer, Filling> fillings) {
+    @Since(5) Map<Integer, Filling> fillings,
+    @Since(5) int newerBy) {
   /** The key of a table that was given none. It is always the last column. */
   public static final String HIDDEN_KEY = "sys_row";
 
@@ -55,7 +57,7 @@ public record Schema(
 
   /** Of a table with only constant defaults, and no constraint but its key. */
   public Schema(List<Column> columns, List<Integer> keyIds, int shardBy) {
-    this(columns, keyIds, shardBy, Map.of(), List.of(), Shards.DEFAULT, Map.of());
+    this(columns, keyIds, shardBy, Map.of(), List.of(), Shards.DEFAULT, Map.of(), 0);
   }
 
   /** The same key, among other columns. A default or a constraint goes with any of its columns. */
@@ -72,7 +74,8 @@ public record Schema(
         kept,
         constraints.stream().filter(it -> ids.containsAll(it.usedColumns())).toList(),
         shards,
-        filled);
+        filled,
+        ids.contains(newerBy) ? newerBy : 0);
   }
 
   /** With another column in the place of one, whose default and constraints it takes over. */
@@ -89,21 +92,26 @@ public record Schema(
         moved,
         constraints.stream().map(it -> it.with(it.name(), ids)).toList(),
         shards,
-        filled);
+        filled,
+        ids.applyAsInt(newerBy));
   }
 
   public Schema withConstraints(List<Constraint> changed) {
-    return new Schema(columns, keyIds, shardBy, defaults, changed, shards, fillings);
+    return new Schema(columns, keyIds, shardBy, defaults, changed, shards, fillings, newerBy);
   }
 
   public Schema withFilling(Column column, Filling filling) {
     Map<Integer, Filling> changed = new TreeMap<>(fillings);
     changed.put(column.id(), filling);
-    return new Schema(columns, keyIds, shardBy, defaults, constraints, shards, changed);
+    return new Schema(columns, keyIds, shardBy, defaults, constraints, shards, changed, newerBy);
   }
 
   public Schema withShards(int count) {
-    return new Schema(columns, keyIds, shardBy, defaults, constraints, count, fillings);
+    return new Schema(columns, keyIds, shardBy, defaults, constraints, count, fillings, newerBy);
+  }
+
+  public Schema withNewerBy(int column) {
+    return new Schema(columns, keyIds, shardBy, defaults, constraints, shards, fillings, column);
   }
 
   /** With a constant default for a column, or a computed one, or none. */
@@ -111,7 +119,7 @@ public record Schema(
       Column column, @Nullable String constant, @Nullable ComputedDefault computed) {
     Map<Integer, ComputedDefault> changed = new TreeMap<>(defaults);
     changed.compute(column.id(), (_, _) -> computed);
-    return new Schema(columns, keyIds, shardBy, changed, constraints, shards, fillings)
+    return new Schema(columns, keyIds, shardBy, changed, constraints, shards, fillings, newerBy)
         .withColumnReplaced(
             column,
             new Column(column.id(), column.name(), column.type(), column.notNull(), constant));
@@ -123,7 +131,7 @@ public record Schema(
     changed.replaceAll(
         (_, it) -> new ComputedDefault(change.apply(it.expression()), it.identity()));
     List<Constraint> rules = constraints.stream().map(it -> it.withCondition(change)).toList();
-    return new Schema(columns, keyIds, shardBy, changed, rules, shards, fillings);
+    return new Schema(columns, keyIds, shardBy, changed, rules, shards, fillings, newerBy);
   }
 
   /** The column with this {@link ColumnIds#nth place} among the ids, which no cast changes. */

@@ -43,6 +43,7 @@ final class Commits {
               new Change(draft.nextDelta(), previous, write.id(), part.manifest(), sealers));
     }
     changes.commit(commit.fingerprint());
+    draft.countLeftOut(commit.leftOut(), commit.leftOutOfSeals());
   }
 
   /** Ends a write at the wish of its own gateway. */

@@ -52,6 +52,8 @@ final class Constraints {
           announceToParent(draft, key);
         }
       }
+      case ConstraintChange.SetNewerBy(String column) ->
+          schema = schema.withNewerBy(column == null ? 0 : table.column(column).id());
       case ConstraintChange.SetDefault set ->
           schema = schema.withDefault(table.column(set.column()), set.constant(), set.computed());
     }
@@ -137,6 +139,8 @@ final class Constraints {
       case ConstraintChange.Validate it -> "validate constraint " + it.name();
       case ConstraintChange.Enforce it ->
           (it.enforced() ? "enforce" : "stop enforcing") + " constraint " + it.name();
+      case ConstraintChange.SetNewerBy it ->
+          "newer_by: " + (it.column() == null ? "none" : it.column());
       case ConstraintChange.SetDefault it ->
           (it.constant() == null && it.computed() == null ? "drop" : "set")
               + " the default of "

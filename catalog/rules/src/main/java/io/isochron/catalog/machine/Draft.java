@@ -1,5 +1,6 @@
 package io.isochron.catalog.machine;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.FailureDomains;
@@ -306,7 +307,15 @@ final class Draft {
             rows,
             fingerprint,
             null,
-            recorder.actors());
+            recorder.actors(),
+            0);
+  }
+
+  /** As {@link DeltaRecord#leavingOut}, for the delta that it has made. */
+  void countLeftOut(long upserts, long counted) {
+    if (upserts > 0) {
+      delta = requireNonNull(delta).leavingOut(upserts, counted);
+    }
   }
 
   /** Makes this entry a delta that changes no table, and whose number ends a gap. */

@@ -24,6 +24,7 @@ final class SmallCommits {
       throw SqlState.INVALID_PARAMETER.error("a write that others may join must be staged");
     }
     save(draft, write, commit.rows(), commit.fingerprint());
+    draft.countLeftOut(commit.leftOut(), 0);
   }
 
   static void openAndCommit(Draft draft, Boot sender, Command.WriteRows command) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param kind {@code write}, or that of the event which it is; null if format 1 recorded it
  * @param actors the connections that worked on it, its opener first; none if no client did, or if
  *     it began before format 5
+ * @param leftOut the upserts that {@code newer_by} left out, which are not in {@code rowCount}
  */
 public record DeltaRecord(
     long delta,
@@ -24,7 +25,8 @@ public record DeltaRecord(
     long rowCount,
     @Nullable String fingerprint,
     @Since(2) @Nullable String kind,
-    @Since(5) List<Actor> actors) {
+    @Since(5) List<Actor> actors,
+    @Since(5) long leftOut) {
   /** The kind of a delta that only changed rows as it was told to. */
   public static final String WRITE = "write";
 
@@ -44,11 +46,37 @@ public record DeltaRecord(
       long rowCount,
       @Nullable String fingerprint,
       @Nullable String kind) {
-    this(delta, committedAt, write, label, user, tables, rowCount, fingerprint, kind, List.of());
+    this(delta, committedAt, write, label, user, tables, rowCount, fingerprint, kind, List.of(), 0);
   }
 
   public DeltaRecord ofKind(String known) {
     return new DeltaRecord(
-        delta, committedAt, write, label, user, tables, rowCount, fingerprint, known, actors);
+        delta,
+        committedAt,
+        write,
+        label,
+        user,
+        tables,
+        rowCount,
+        fingerprint,
+        known,
+        actors,
+        leftOut);
+  }
+
+  /** Some upserts were left out, of which {@code counted} are in its row count so far. */
+  public DeltaRecord leavingOut(long upserts, long counted) {
+    return new DeltaRecord(
+        delta,
+        committedAt,
+        write,
+        label,
+        user,
+        tables,
+        rowCount - counted,
+        fingerprint,
+        kind,
+        actors,
+        upserts);
   }
 }

@@ -1,5 +1,6 @@
 package io.isochron.catalog.state;
 
+import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.Schema;
 import java.time.Instant;
 import java.util.List;
@@ -15,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param readDelta null unless it has fixed the delta of its reads
  * @param readTables those on whose rows its changes depended before it was shared
  * @param filled by id, its streams until then that named only some columns
+ * @param leftOut how many upserts {@code newer_by} had left out by then
  */
 public record WriteBasis(
     Instant startedAt,
     String zone,
     @Nullable Long readDelta,
     List<Integer> readTables,
-    Map<Long, Filled> filled) {
+    Map<Long, Filled> filled,
+    @Since(5) long leftOut) {
   /**
    * Changes to a table that were made whole from its rows, before any part could change those.
    *
@@ -41,6 +44,6 @@ public record WriteBasis(
   }
 
   public WriteBasis readingAt(long delta) {
-    return new WriteBasis(startedAt, zone, delta, readTables, filled);
+    return new WriteBasis(startedAt, zone, delta, readTables, filled, leftOut);
   }
 }

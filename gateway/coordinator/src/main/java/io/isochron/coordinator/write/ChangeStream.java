@@ -53,6 +53,13 @@ public interface ChangeStream {
    */
   default void generatesKeys(int table) {}
 
+  /**
+   * Says of the {@link #patch} of a joined stream that its upserts count only if they are not late.
+   *
+   * @param leftOut how many it has not sent for that reason
+   */
+  default void heedsNewerBy(long leftOut) {}
+
   /** Of two streams joined to a write, the one with the greater order is later. 0 if not joined. */
   default long order() {
     return 0;

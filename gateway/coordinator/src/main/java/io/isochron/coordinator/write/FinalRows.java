@@ -11,9 +11,14 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Locks;
+import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.DerivedStreams;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -30,11 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class FinalRows {
   private static final int SHARDS_AT_ONCE = 16;
 
-  /** The numbers before this one are for the chunks of folded rows. */
-  private static final int FIRST_OF_ACTIONS = 1 << 30;
-
-  /** The folded rows stand for changes that the statements have counted. */
-  private record Stagers(Stager folded, Stager actions) {}
+  /** The folded and restated rows stand for changes that the statements have counted. */
+  private record Stagers(Stager folded, Stager restated, Stager actions) {}
 
   private final Writes writes;
   private final long write;
@@ -52,6 +54,15 @@ public final class FinalRows {
   /** The statements, and those chunks. */
   private StagedChanges.Streams all;
 
+  /** The same, before any action. */
+  private StagedChanges.Streams folded;
+
+  /** By shard, how many staged upserts {@code newer_by} leaves out. */
+  private final Map<CopyId, Long> late = new ConcurrentSkipListMap<>();
+
+  /** The shards in which that is all of them, and which the write so does not change. */
+  private final Set<CopyId> unchanged = new ConcurrentSkipListSet<>();
+
   FinalRows(
       Writes writes, long write, long epoch, StagedChanges.Streams statements, Duration maxWait) {
     this.writes = writes;
@@ -61,6 +72,7 @@ public final class FinalRows {
     this.statements =
         statements.withStaged(discardingEarlier(statements.staged(), statements.staged()));
     all = this.statements;
+    folded = all;
   }
 
   private Stagers stagers() {
@@ -69,7 +81,8 @@ public final class FinalRows {
       stagers =
           new Stagers(
               writes.stager(write, stream, 0, false, maxWait),
-              writes.stager(write, stream, FIRST_OF_ACTIONS, true, maxWait));
+              writes.stager(write, stream, DerivedStreams.FIRST_RESTATED, false, maxWait),
+              writes.stager(write, stream, DerivedStreams.FIRST_OF_ACTIONS, true, maxWait));
     }
     return stagers;
   }
@@ -101,11 +114,12 @@ public final class FinalRows {
         continue;
       }
       FoldRules how = FoldRules.of(table, statements, alone);
-      if (!how.hasWork()) {
+      if (!how.hasWork() && !how.isConditional()) {
         continue;
       }
       WholeRows whole = rules.apply(table);
-      Consumer<Batch> sink = rows -> addFolded(table, whole, rows);
+      Consumer<Batch> sink = rows -> add(table, whole, rows, Stagers::folded);
+      NewerByFold newer = new NewerByFold(table, whole, readBack(statements, table, rules));
       NodeFold byNode = new NodeFold(writes, write, how, whole);
       GatewayFold here =
           new GatewayFold(
@@ -115,29 +129,72 @@ public final class FinalRows {
           Staged.withChunks(statements.staged()).stream().filter(it -> it.table() == id).toList(),
           SHARDS_AT_ONCE,
           shard -> {
-            if (how.needsGateway() || !byNode.fold(shard, sink)) {
+            if (how.isConditional() && newer.hasLateUpsert(shard.shard())) {
+              if (how.needsGateway()) {
+                here.fold(shard.shard(), _ -> {}); // For the changes that it refuses.
+              }
+              restate(table, whole, newer, shard.shard());
+            } else if (how.hasWork() && (how.needsGateway() || !byNode.fold(shard, sink))) {
               here.fold(shard.shard(), sink);
             }
           });
     }
     takeIn();
+    folded = all;
   }
 
-  private void addFolded(Table table, WholeRows rules, Batch rows) {
+  private void restate(Table table, WholeRows rules, NewerByFold newer, int shard) {
+    CopyId id = new CopyId(table.id(), shard);
+    unchanged.add(id);
+    late.put(
+        id,
+        newer.restate(
+            shard,
+            rows -> {
+              unchanged.remove(id);
+              add(table, rules, rows, Stagers::restated);
+            }));
+  }
+
+  private void add(Table table, WholeRows rules, Batch rows, Function<Stagers, Stager> to) {
     rules.check(rows);
     ShardedBatch.inPieces(
         rows,
         piece -> {
           ShardedBatch sharded = ShardedBatch.of(piece, table.sharding());
-          Locks.holding(folding, () -> stagers().folded.add(table.id(), sharded));
+          Locks.holding(folding, () -> to.apply(stagers()).add(table.id(), sharded));
         });
   }
 
   /** Sends the derived rows so far to the nodes, and has later reads see them. */
   private void takeIn() {
+    all = statements.withStaged(Write.sum(statements.staged(), withdrawn()));
     if (stagers != null) {
-      derived = Write.sum(stagers.folded.drain(), stagers.actions.drain());
-      all = statements.under(discardingEarlier(derived, derived), stagers.actions.nextPlace());
+      derived =
+          Write.sum(
+              Write.sum(stagers.folded.drain(), stagers.restated.drain()), stagers.actions.drain());
+      all = all.under(discardingEarlier(derived, derived), stagers.actions.nextPlace());
+    }
+  }
+
+  /** What takes the unchanged shards out of the statements' sums. */
+  private List<Staged> withdrawn() {
+    return statements.staged().stream()
+        .filter(it -> unchanged.contains(new CopyId(it.table(), it.shard())))
+        .map(it -> new Staged(it.table(), it.shard(), it.manifest().negated()))
+        .toList();
+  }
+
+  /** A shard that an action changes after all is in the commit, and so has to be stated anew. */
+  private void restateUnchanged(Table table, Batch changes) {
+    Batch firsts =
+        changes.filter(
+            row ->
+                unchanged.remove(new CopyId(table.id(), table.sharding().of(changes.keys(), row))));
+    if (firsts.rows() > 0) {
+      ShardedBatch.inPieces(
+          firsts,
+          piece -> stagers().restated.add(table.id(), ShardedBatch.of(piece, table.sharding())));
     }
   }
 
@@ -147,6 +204,14 @@ public final class FinalRows {
       @Override
       void finishing() {
         takeIn();
+      }
+
+      @Override
+      public void add(Table table, Batch changes) {
+        if (!unchanged.isEmpty()) {
+          restateUnchanged(table, changes);
+        }
+        super.add(table, changes);
       }
 
       @Override
@@ -171,14 +236,31 @@ public final class FinalRows {
     return Staged.withChunks(all.staged()).stream().map(Staged::table).distinct().toList();
   }
 
-  /** How many changes its statements have staged. */
-  public long changesSent() {
-    return statements.staged().stream().mapToLong(it -> it.manifest().rows()).sum();
+  /** How many changes of its statements count. */
+  public long changes() {
+    return statements.staged().stream().mapToLong(it -> it.manifest().rows()).sum()
+        - sum(late.values().stream());
+  }
+
+  /** How many upserts {@code newer_by} has left out since the write was shared. */
+  long leftOut() {
+    return sum(late.values().stream())
+        + sum(statements.patches().values().stream().map(Patch::leftOut));
+  }
+
+  /** Those of them that its commit's manifests count all the same. */
+  long leftOutOfSeals() {
+    return sum(late.keySet().stream().filter(it -> !unchanged.contains(it)).map(late::get));
+  }
+
+  private static long sum(Stream<Long> counts) {
+    return counts.mapToLong(it -> it).sum();
   }
 
   /** Whether a statement has left out some of a table's columns. */
   public boolean isPatched(int table) {
-    return statements.patches().values().stream().anyMatch(it -> it.table() == table);
+    return statements.patches().values().stream()
+        .anyMatch(it -> it.table() == table && !(it.isConditional() && it.kept().isEmpty()));
   }
 
   /** The changes to a table, with those of the actions that have finished. */
@@ -186,9 +268,9 @@ public final class FinalRows {
     return readBack(all, table, rules);
   }
 
-  /** The same without anything derived. */
+  /** The same without any action. */
   public StagedRows ofStatements(Table table, Function<Table, WholeRows> rules) {
-    return readBack(statements, table, rules);
+    return readBack(folded, table, rules);
   }
 
   private StagedChanges readBack(
@@ -199,12 +281,14 @@ public final class FinalRows {
   /** What its commit adds to the statements' manifests. */
   List<Staged> additions() {
     return discardingEarlier(
-        derived, Stream.concat(statements.staged().stream(), derived.stream()).toList());
+        Write.sum(derived, withdrawn()),
+        Stream.concat(statements.staged().stream(), derived.stream()).toList());
   }
 
   void close() {
     if (stagers != null) {
       stagers.folded.close();
+      stagers.restated.close();
       stagers.actions.close();
     }
   }

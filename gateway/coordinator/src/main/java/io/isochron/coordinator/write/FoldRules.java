@@ -55,6 +55,12 @@ record FoldRules(
     return needsGateway || patches.values().stream().anyMatch(it -> !it.kept().isEmpty());
   }
 
+  /** Whether some upserts count only if they are not late. */
+  boolean isConditional() {
+    return table.schema().newerBy() != 0
+        && patches.values().stream().anyMatch(Patch::isConditional);
+  }
+
   /** The ids of the NOT NULL columns that some patch has left out, ascending. */
   int[] required() {
     return table.schema().columns().stream()

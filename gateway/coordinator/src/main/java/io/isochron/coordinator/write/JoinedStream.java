@@ -78,6 +78,14 @@ final class JoinedStream implements ChangeStream {
   }
 
   @Override
+  public void heedsNewerBy(long leftOut) {
+    Patch patch = patches.get(id);
+    if (patch != null) {
+      patches = Map.of(id, new Patch(patch.table(), patch.kept(), false, true, leftOut));
+    }
+  }
+
+  @Override
   public long order() {
     return id;
   }

@@ -75,6 +75,11 @@ public final class PatchStream {
         });
   }
 
+  /** No chunk will have changes from both before and after this. */
+  public void cut() {
+    Locks.holding(lock, changes::flush);
+  }
+
   /** As {@link Stager#drain}. No call of {@link #add} may be running. */
   List<Staged> drain() {
     return Write.sum(changes.drain(), deletes.drain());

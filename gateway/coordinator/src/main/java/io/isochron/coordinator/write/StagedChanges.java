@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -209,11 +210,26 @@ final class StagedChanges implements StagedRows {
 
   /** Gives the reader the stream of each of a page's chunks, and their fold. */
   void forEachPage(int shard, int[] valueIds, BiConsumer<List<Long>, ChangeFold> reader) {
+    var _ =
+        anyPage(
+            shard,
+            valueIds,
+            (order, fold) -> {
+              reader.accept(order, fold);
+              return false;
+            });
+  }
+
+  /** The same, up to the first page that passes a test. Returns whether one did. */
+  boolean anyPage(int shard, int[] valueIds, BiPredicate<List<Long>, ChangeFold> test) {
     for (byte[] from = KeyRange.ALL.from(); from != null; ) {
       Page page = read(shard, new KeyRange(from, null), null, valueIds);
-      reader.accept(page.order(), page.fold(valueIds));
+      if (test.test(page.order(), page.fold(valueIds))) {
+        return true;
+      }
       from = page.end;
     }
+    return false;
   }
 
   private BatchCursor pages(
@@ -288,7 +304,10 @@ final class StagedChanges implements StagedRows {
     }
 
     private List<StageCalls.Finding> withRows() {
-      return findings.values().stream().filter(chunk -> chunk.rows().length > 0).toList();
+      return DerivedStreams.inEffect(List.copyOf(findings.values()), StageCalls.Finding::place)
+          .stream()
+          .filter(chunk -> chunk.rows().length > 0)
+          .toList();
     }
 
     List<Long> order() {

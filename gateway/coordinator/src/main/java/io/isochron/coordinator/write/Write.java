@@ -48,6 +48,7 @@ public final class Write {
     private final @Nullable String label;
     private final int events;
     private final boolean isFrozen;
+    private final long leftOut;
     private final Runnable restoreDefinitions;
 
     /** What all the connections had staged; null if the write was not shared. */
@@ -61,6 +62,7 @@ public final class Write {
       label = write.label;
       events = write.events;
       isFrozen = write.finalRows != null;
+      leftOut = write.leftOut;
       restoreDefinitions = write.branch.savepoint();
       this.staged = staged;
     }
@@ -80,6 +82,10 @@ public final class Write {
   private volatile @Nullable WriteBasis basis;
   private boolean shared;
   private boolean ended;
+
+  /** How many upserts {@code newer_by} left out before it was shared. */
+  private long leftOut;
+
   private int events;
 
   /** Counts its tries to change its tables, label or events, so that most rewinds need no entry. */
@@ -250,6 +256,17 @@ public final class Write {
         new Command.OpenStream(id, user, changed, readDelta, null, Format.written() >= 4), maxWait);
   }
 
+  public void countLeftOut(long upserts) {
+    leftOut += upserts;
+  }
+
+  /**
+   * How many upserts {@code newer_by} has left out. Those of a shared write show once it is frozen.
+   */
+  public long leftOut() {
+    return leftOut + (finalRows == null ? 0 : finalRows.leftOut());
+  }
+
   /** What {@link WriteBasis#filled} is to say. */
   public Map<Long, Filled> filled() {
     return own.filled();
@@ -273,6 +290,7 @@ public final class Write {
     epoch = takenAt;
     basis = found;
     readDelta = found == null ? null : found.readDelta();
+    leftOut = found == null ? 0 : found.leftOut();
     unchecked.addAll(tables);
   }
 
@@ -430,6 +448,7 @@ public final class Write {
     tables.retainAll(mark.tables);
     label = mark.label;
     events = mark.events;
+    leftOut = mark.leftOut;
     claims = mark.claims;
     torn = false;
     changing = false;
@@ -566,7 +585,7 @@ public final class Write {
     List<Command.Rows> few = shared ? null : inline.forCommit(state);
     if (few != null) {
       return writes.commit(
-          tables, _ -> guard.wrap(new Command.CommitRows(id, few, fingerprint)), maxWait);
+          tables, _ -> guard.wrap(new Command.CommitRows(id, few, fingerprint, leftOut)), maxWait);
     }
     List<StagedChunk> unsent = shared ? null : inline.pack(state);
     if (unsent != null) {
@@ -592,7 +611,15 @@ public final class Write {
   private long commit(List<Staged> mine, Sealing sealing, @Nullable String fingerprint) {
     return writes.commit(
         sealing.staged().stream().map(Staged::table).distinct().toList(),
-        deadline -> guard.wrap(new Command.Commit(id, mine, sealing.gather(deadline), fingerprint)),
+        deadline ->
+            guard.wrap(
+                new Command.Commit(
+                    id,
+                    mine,
+                    sealing.gather(deadline),
+                    fingerprint,
+                    leftOut(),
+                    finalRows == null ? 0 : finalRows.leftOutOfSeals())),
         maxWait);
   }
 

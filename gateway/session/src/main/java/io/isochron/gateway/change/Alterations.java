@@ -358,6 +358,7 @@ public final class Alterations {
     int shards =
         named.remove(Definitions.SHARDS_OPTION) ? Definitions.shards(set) : table.shardCount();
     named.remove(Definitions.FILLFACTOR_OPTION);
+    boolean setsNewerBy = named.remove(NewerByOption.NAME);
     boolean anyPolicy = named.removeAll(HistoryStatements.POLICIES);
     List<Command.Definition> commands = new ArrayList<>();
     if (named.removeAll(List.of(ReadLeaseOption.NAME))) {
@@ -371,6 +372,10 @@ public final class Alterations {
       commands.add(HistoryStatements.policies(table, set, reset));
     }
     session.definitions().submit(commands);
+    if (setsNewerBy) {
+      session.definitions().takeLabel();
+      NewerByOption.set(HeldTable.take(session, table), set.get(NewerByOption.NAME));
+    }
     if (shards != table.shardCount()) {
       Format.requireVersion(5, "changing a table's shards");
       session.definitions().takeLabel();

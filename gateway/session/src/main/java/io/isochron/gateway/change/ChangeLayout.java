@@ -26,7 +26,9 @@ import io.isochron.executor.context.SequenceCall;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.constraint.Expressions;
+import io.isochron.gateway.constraint.LatestRows;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.nodeapi.NewerBy;
 import io.isochron.pgvalues.ValueFormats;
 import io.isochron.sql.VolatileFunction;
 import java.time.ZoneId;
@@ -87,6 +89,9 @@ public final class ChangeLayout implements WholeRows {
   /** Computes defaults; null for a layout that makes no new rows. */
   private final @Nullable SessionState session;
 
+  /** Null but in the rules of a table with {@code newer_by}. */
+  private @Nullable CommittedRows committed;
+
   ChangeLayout(Table table, List<Column> named) {
     this(table, named, null);
   }
@@ -134,7 +139,13 @@ public final class ChangeLayout implements WholeRows {
 
   /** The same, with the defaults that a session computes. */
   static WholeRows rulesOf(Table table, SessionState session) {
-    return new ChangeLayout(table, table.schema().keyColumns(), session);
+    ChangeLayout rules = new ChangeLayout(table, table.schema().keyColumns(), session);
+    if (table.schema().newerBy() != 0) {
+      try (LatestRows latest = new LatestRows(session)) {
+        rules.committed = new CommittedRows(latest.committed(table));
+      }
+    }
+    return rules;
   }
 
   /** A column's default, or NULL, as a vector of one row. */
@@ -401,6 +412,16 @@ public final class ChangeLayout implements WholeRows {
     return session == null
         ? WholeRows.super.defaults(column, rows)
         : defaults(schema.column(column), rows);
+  }
+
+  @Override
+  public NewerBy.Order newerByOrder() {
+    return NewerByOption.order(schema);
+  }
+
+  @Override
+  public Vector committedNewerBy(int shard, BytesVector keys) {
+    return requireNonNull(committed).column(shard, keys, schema.newerBy());
   }
 
   @Override

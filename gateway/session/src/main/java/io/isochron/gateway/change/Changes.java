@@ -320,8 +320,7 @@ public final class Changes {
           case INSERT -> (_, batch) -> writer.insert(batch, layout);
           case UPSERT, UPDATE, MERGE ->
               width == named
-                  ? (_, batch) ->
-                      writer.upsert(drawn.requireNew(batch), layout, ChangeLayout.Locator.NOWHERE)
+                  ? (_, batch) -> writer.upsert(batch, layout, ChangeLayout.Locator.NOWHERE)
                   : (rows, batch) ->
                       writer.update(
                           schema.keyCodec().encode(rows.columnRange(named, width).columns()),
@@ -335,6 +334,12 @@ public final class Changes {
               Rows further = rows.columnRange(width, rows.width());
               if (rows.count() > 0 && namedKeys != null) {
                 returned.accept(writer.deleteNamed(layout.arrange(rows, op)).of(further));
+              } else if (rows.count() > 0 && change.verb() == Statement.Verb.UPSERT) {
+                Batch upserts = drawn.requireNew(layout.arrange(rows, op));
+                returned.accept(
+                    writer
+                        .upsertUnlessLate(upserts, layout, ChangeLayout.Locator.NOWHERE)
+                        .of(further));
               } else if (rows.count() > 0) {
                 sink.accept(rows, layout.arrange(rows, op));
                 returned.accept(further);

@@ -15,6 +15,7 @@ import io.isochron.gateway.read.Run;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.sql.Planned;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -70,7 +71,7 @@ final class Conflicts implements AutoCloseable {
     Batch offered = changes(proposed.columnRange(width, 2 * width));
     writer.test(offered, ChangeLayout.Locator.NOWHERE);
     int[] chosen = writer.claimOnce(offered.keys(), wanted(proposed));
-    Rows kept = whole(proposed).select(chosen, chosen.length);
+    Rows kept = notLate(whole(proposed).select(chosen, chosen.length));
     if (kept.count() > 0) {
       writer.add(changes(kept));
     }
@@ -137,6 +138,14 @@ final class Conflicts implements AutoCloseable {
     Selection kept = new Selection(merged.count());
     kept.keepTrue(wanted);
     Rows whole = whole(merged);
+    if (writer.mayBeLate(layout)) {
+      Selection updates = kept.copy().keep(at -> found.isPresent(kept.get(at)));
+      BitSet late = new BitSet();
+      IntStream.range(0, updates.size()).forEach(at -> late.set(updates.get(at)));
+      Selection timely = writer.notLate(changes(updates.of(whole)), layout);
+      IntStream.range(0, timely.size()).forEach(at -> late.clear(updates.get(timely.get(at))));
+      kept.keep(at -> !late.get(kept.get(at)));
+    }
     Rows inserted = kept.copy().keep(at -> !found.isPresent(kept.get(at))).of(whole);
     Rows updated = kept.copy().keep(at -> found.isPresent(kept.get(at))).of(whole);
     if (inserted.count() > 0) {
@@ -146,6 +155,10 @@ final class Conflicts implements AutoCloseable {
       writer.add(changes(updated));
     }
     return kept.of(whole);
+  }
+
+  private Rows notLate(Rows whole) {
+    return writer.mayBeLate(layout) ? writer.notLate(changes(whole), layout).of(whole) : whole;
   }
 
   private Rows whole(Rows merged) {

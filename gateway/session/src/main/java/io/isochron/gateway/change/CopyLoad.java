@@ -354,8 +354,8 @@ public final class CopyLoad {
     if (onlyInserts) {
       return () -> writer.insert(changes, layout, rows::locate);
     }
-    if (layout.isPartial() || layout.generatesKeys()) {
-      return () -> writer.upsert(changes, layout, rows::locate);
+    if (layout.isPartial() || layout.generatesKeys() || writer.mayBeLate(layout)) {
+      return () -> writer.upsertUnlessLate(changes, layout, rows::locate);
     }
     writer.check(changes, rows::locate);
     ShardedBatch sharded = session.cluster().writes().shard(writer.table(), changes);

@@ -112,6 +112,7 @@ public final class Definitions {
       IndexDefinitions.requireFree(held.state(), name); // The table has taken it by now.
     }
     new ConstraintDefinitions(held).addAll(statement.constraints());
+    NewerByOption.set(held, statement.options().get(NewerByOption.NAME));
     models.copyRestTo(name);
     TemporaryTables.noteCreated(session, name, statement.onCommit());
     return new Result.Completed(tag);
@@ -256,13 +257,14 @@ public final class Definitions {
       if (!option.equals(ENGINES_OPTION)
           && !option.equals(SHARDS_OPTION)
           && !option.equals(SHARD_BY_OPTION)
+          && !option.equals(NewerByOption.NAME)
           && !option.equals(FILLFACTOR_OPTION)
           && !option.equals(ReadLeaseOption.NAME)
           && !HistoryStatements.POLICIES.contains(option)) {
         throw SqlState.INVALID_PARAMETER.error(
             "unrecognized parameter \""
                 + option
-                + "\"; a table takes \"engines\", \"shards\", \"shard_by\", \"read_lease\", \"hot_history\", \"retain_history\" and \"keep_between_tags\"");
+                + "\"; a table takes \"engines\", \"shards\", \"shard_by\", \"newer_by\", \"read_lease\", \"hot_history\", \"retain_history\" and \"keep_between_tags\"");
       }
     }
   }

@@ -49,7 +49,11 @@ final class MergeWriter {
         throw SqlState.NOT_SUPPORTED.error("MERGE cannot change a primary key; use UPDATE");
       }
       claim(old);
-      writer.add(updates);
+      Rows timely = writer.notLate(updates, whole).of(updated);
+      if (timely.count() > 0) {
+        writer.add(
+            timely.count() == updated.count() ? updates : whole.arrange(timely, ColumnIds.UPSERT));
+      }
     }
     Rows inserted = chosen(rows, Verb.INSERT);
     if (inserted.count() > 0 && mayReuseKeys) {

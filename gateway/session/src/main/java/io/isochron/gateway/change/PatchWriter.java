@@ -162,6 +162,12 @@ final class PatchWriter {
     cancellation.await(filling);
   }
 
+  /** As {@link PatchStream#cut}. */
+  void cut() {
+    finish();
+    stream.cut();
+  }
+
   void close() {
     memory.close();
   }

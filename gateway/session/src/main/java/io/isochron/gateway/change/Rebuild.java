@@ -61,7 +61,8 @@ final class Rebuild {
                 old.defaults(),
                 constraints,
                 old.shards(),
-                old.fillings())
+                old.fillings(),
+                0)
             .withColumns(columns),
         Map.of(),
         false);

@@ -72,6 +72,14 @@ public final class ReferentialActions {
       again = actions.hasWritten;
     }
     Checks.runAll(session);
+    if (write != null && write.isShared() && write.leftOut() > 0) {
+      session.warn(
+          SqlState.WARNING.error(
+              write.leftOut() == 1
+                  ? "1 upsert is left out by newer_by, as its row is newer"
+                  : write.leftOut()
+                      + " upserts are left out by newer_by, as their rows are newer"));
+    }
   }
 
   private void actOn(Consumer<Consumer<Departures>> source) {

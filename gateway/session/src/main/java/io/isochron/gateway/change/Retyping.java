@@ -144,6 +144,8 @@ final class Retyping {
     held.state().views().values().forEach(it -> it.requireFreeToRetype(held.table(), old));
     if (schema.isKey(old)) {
       TypeNames.requireFitForKey(type);
+    } else if (schema.newerBy() == old.id()) {
+      NewerByOption.requireOrdered(type);
     }
     if (isIdentity() && !Types.isInteger(type.kind())) {
       throw SqlState.INVALID_PARAMETER.error(

@@ -3,9 +3,11 @@ package io.isochron.gateway.change;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.write.ChangeStream;
+import io.isochron.coordinator.write.PatchStream;
 import io.isochron.coordinator.write.ShardedBatch;
 import io.isochron.coordinator.write.StagedRows;
 import io.isochron.core.batch.Batch;
@@ -64,6 +66,12 @@ final class TableWriter {
 
   private @Nullable PatchWriter patches;
   private @Nullable StagedRows staged;
+  private @Nullable LateUpserts late;
+  private @Nullable ConditionalUpserts conditional;
+
+  /** Takes the whole rows of {@link #conditional}. */
+  private @Nullable PatchStream conditionalRows;
+
   private @Nullable AbsenceCheck absence;
   private @Nullable KeyMoves moves;
   private @Nullable NewKeys inserted;
@@ -242,6 +250,73 @@ final class TableWriter {
     return committed.table();
   }
 
+  /** Whether some of its upserts may be left out for the table's {@code newer_by}. */
+  boolean mayBeLate(ChangeLayout layout) {
+    return NewerByOption.concerns(session, table(), layout);
+  }
+
+  /**
+   * As {@link #upsert}, without those that are late. Returns the others; or all, if that shows only
+   * at the commit.
+   */
+  Selection upsertUnlessLate(Batch changes, ChangeLayout layout, ChangeLayout.Locator locator) {
+    if (!mayBeLate(layout)) {
+      if (table().schema().newerBy() != 0) {
+        dependsOnRows(); // No part can be merged in ahead of it.
+      }
+      upsert(changes, layout, locator);
+      return new Selection(changes.rows());
+    }
+    if (!layout.isPartial()) {
+      test(changes, locator);
+    }
+    if (overlay.isShared()) {
+      rows += changes.rows();
+      conditional =
+          conditional != null
+              ? conditional
+              : new ConditionalUpserts(session, committed, it -> stageApart(it, layout));
+      conditional.add(changes);
+      return new Selection(changes.rows());
+    }
+    Selection kept = notLate(changes, layout);
+    if (kept.size() > 0) {
+      int[] places = IntStream.range(0, kept.size()).map(kept::get).toArray();
+      upsert(
+          changes.select(places, 0, places.length),
+          layout,
+          (error, row, column) -> locator.locate(error, places[row], column));
+    }
+    return kept;
+  }
+
+  /** Those of some changes that are not late. The caller must send them. */
+  Selection notLate(Batch changes, ChangeLayout layout) {
+    if (!mayBeLate(layout)) {
+      return new Selection(changes.rows());
+    }
+    if (late == null) {
+      dependsOnRows();
+      late = new LateUpserts(session, committed, visible().staged(), stream);
+    }
+    return late.passing(changes);
+  }
+
+  private void stageApart(Batch changes, ChangeLayout layout) {
+    if (layout.isPartial()) {
+      patch(changes, layout, ChangeLayout.Locator.NOWHERE);
+      requireNonNull(patches).cut();
+      return;
+    }
+    conditionalRows =
+        conditionalRows != null
+            ? conditionalRows
+            : stream.patch(new Patch(table().id(), List.of()));
+    noteStaged(changes);
+    conditionalRows.add(changes);
+    conditionalRows.cut();
+  }
+
   /** Adds or replaces rows, and deletes others. Omitted columns keep the values that they had. */
   void upsert(Batch changes, ChangeLayout layout, ChangeLayout.Locator locator) {
     if (layout.generatesKeys()) {
@@ -271,12 +346,14 @@ final class TableWriter {
 
   /**
    * A {@link PatchWriter} fills rows from the committed table, and the commit puts right those that
-   * the write had changed before. That is too late for a constraint or a computed default.
+   * the write had changed before. That is too late for a constraint or a computed default, or for
+   * {@link LateUpserts} to read them back.
    */
   private boolean needsFinalRows() {
-    return (watch != null || !table().schema().defaults().isEmpty())
-        && !overlay.isShared()
-        && (mixesDeletes || takesTurns || overlay.mayHaveChanged(table().id()));
+    return late != null
+        || (watch != null || !table().schema().defaults().isEmpty())
+            && !overlay.isShared()
+            && (mixesDeletes || takesTurns || overlay.mayHaveChanged(table().id()));
   }
 
   /** Rows that are too large to look up at once go the way of many, and so do all after them. */
@@ -620,6 +697,12 @@ final class TableWriter {
 
   private void letGo() {
     keys.close();
+    if (late != null) {
+      late.close();
+    }
+    if (conditional != null) {
+      conditional.close();
+    }
     if (moves != null) {
       moves.close();
       moves = null;
@@ -691,6 +774,12 @@ final class TableWriter {
     byte[] repeated = inserted == null ? null : inserted.finish(session.cancellation()::check);
     if (repeated != null) {
       throw duplicate(repeated);
+    }
+    if (conditional != null) {
+      stream.heedsNewerBy(conditional.finish());
+    }
+    if (late != null && late.count() > 0) {
+      session.transaction().countLeftOut(late.count());
     }
     if (patches != null) {
       patches.finish();

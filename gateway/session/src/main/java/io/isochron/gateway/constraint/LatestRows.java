@@ -132,7 +132,7 @@ public final class LatestRows implements AutoCloseable {
     return TableRef.current(table.id(), table.name(), table.schema());
   }
 
-  TableAccess committed(Table table) {
+  public TableAccess committed(Table table) {
     long delta = view.committed().lastDelta();
     return at(view.readableAt(table, delta), delta);
   }

@@ -43,7 +43,8 @@ record AuditRows(CatalogState state, Rights rights) {
             delta.kind(),
             Actor.listed(delta.actors(), Actor::login),
             audits ? Actor.listed(delta.actors(), Actor::address) : null,
-            audits ? Actor.listed(delta.actors(), Actor::application) : null));
+            audits ? Actor.listed(delta.actors(), Actor::application) : null,
+            whole ? delta.leftOut() : null));
   }
 
   /** An auditor is not told the names of the other tables of an event. */

@@ -30,7 +30,8 @@ public final class HiddenKeys {
             schema.defaults(),
             others,
             schema.shards(),
-            schema.fillings())
+            schema.fillings(),
+            0)
         .withDefault(
             key,
             null,

@@ -60,7 +60,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ImmutableEnumChecker") // The lists of columns are immutable.
 enum SysView {
   DELTAS(
-      "delta committed_at label user_name tables row_count fingerprint write_id kind login client_addr application_name",
+      "delta committed_at label user_name tables row_count fingerprint write_id kind login client_addr application_name left_out",
       BIGINT,
       TIMESTAMPTZ,
       TEXT,
@@ -72,7 +72,8 @@ enum SysView {
       TEXT,
       TEXT,
       TEXT,
-      TEXT),
+      TEXT,
+      BIGINT),
   RECENT_DELTAS(DELTAS),
   EVENTS(
       "happened_at latest_delta user_name kind object detail event login client_addr application_name",

@@ -479,7 +479,7 @@ public final class Transaction {
       lastChecks.run();
       isPrepared = true;
     }
-    return finalRows().changesSent();
+    return finalRows().changes();
   }
 
   public boolean isPrepared() {
@@ -773,6 +773,12 @@ public final class Transaction {
     }
   }
 
+  /** A statement of its own write, which is not shared, has left out some late upserts. */
+  public void countLeftOut(long upserts) {
+    takeLock();
+    requireNonNull(write).countLeftOut(upserts);
+  }
+
   /** A change depends on the rows that it finds in a table. */
   public void dependsOnRowsOf(int table) {
     readTables.add(table);
@@ -798,7 +804,8 @@ public final class Transaction {
               settings.zone().getId(),
               snapshot,
               List.copyOf(readTables),
-              shared.filled()));
+              shared.filled(),
+              shared.leftOut()));
     }
     return shared.id();
   }

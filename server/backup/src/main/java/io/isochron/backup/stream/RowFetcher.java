@@ -19,6 +19,7 @@ import io.isochron.core.run.Locks;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.Turns;
 import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.DerivedStreams;
 import io.isochron.nodeapi.Refusals;
 import io.isochron.nodeapi.StageCalls;
 import io.isochron.nodeapi.StagedChunk;
@@ -200,7 +201,9 @@ final class RowFetcher {
     }
     Manifest got =
         chunks.values().stream().map(StagedChunk::manifest).reduce(Manifest.EMPTY, Manifest::plus);
-    return got.hasSumOf(wanted) ? chunks.values() : null;
+    return got.hasSumOf(wanted)
+        ? DerivedStreams.inEffect(List.copyOf(chunks.values()), StagedChunk::place)
+        : null;
   }
 
   /** Asks the holders in turn, sparing the one that answers lookups. */

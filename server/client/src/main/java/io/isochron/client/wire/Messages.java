@@ -133,7 +133,8 @@ final class Messages {
     return new String(body, start, length, UTF_8);
   }
 
-  private ServerError error() {
+  /** What the last message says, if it is an error or a notice. */
+  ServerError error() {
     Map<Character, String> fields = new HashMap<>();
     for (byte code = next(1).get(); code != 0; code = next(1).get()) {
       fields.put((char) code, string());

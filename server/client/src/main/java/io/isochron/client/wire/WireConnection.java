@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import jdk.net.ExtendedSocketOptions;
 
 /**
@@ -56,6 +57,7 @@ public final class WireConnection implements AutoCloseable {
   private final SocketChannel channel;
   private final Messages messages;
   private long streamOrder;
+  private Consumer<String> warnings = _ -> {};
   private Runnable whenUnavailable = () -> {};
 
   /** Rises as each use of the socket begins and ends, so it is odd during one. */
@@ -171,6 +173,11 @@ public final class WireConnection implements AutoCloseable {
     } catch (IOException e) {
       throw lost(e);
     }
+  }
+
+  /** From now on its warnings are not passed over. */
+  public void tellWarnings(Consumer<String> to) {
+    warnings = to;
   }
 
   /** From now on only a long silence cuts it. Its user has a better answer to a short one. */
@@ -308,6 +315,8 @@ public final class WireConnection implements AutoCloseable {
       char type = messages.receive();
       if (type == 'S' && messages.string().equals("stream_order")) {
         streamOrder = Long.parseLong(messages.string());
+      } else if (type == 'N') {
+        warnings.accept(String.valueOf(messages.error().getMessage()));
       }
       return type;
     } catch (NumberFormatException e) {

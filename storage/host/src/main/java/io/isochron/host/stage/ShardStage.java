@@ -268,12 +268,12 @@ public final class ShardStage {
     return List.copyOf(entries.values());
   }
 
-  /** As {@link #entries()}, but only if they are whole. */
+  /** Those of its {@link #entries()} that take effect, but only if all are whole. */
   synchronized List<Entry> entries(Manifest manifest) {
     if (!matches(manifest)) {
       throw SqlState.UNAVAILABLE.error("the stage has lost some of its chunks");
     }
-    return entries();
+    return DerivedStreams.inEffect(entries(), it -> it.place);
   }
 
   void add(StagedChunk chunk, StageFiles.Location location, boolean cache) {
@@ -333,7 +333,7 @@ public final class ShardStage {
       return null;
     }
     List<PackedBatch> batches = new ArrayList<>();
-    for (StagedChunk chunk : chunks.reversed()) {
+    for (StagedChunk chunk : DerivedStreams.inEffect(chunks, StagedChunk::place).reversed()) {
       batches.add(PackedBatch.wrap(new ByteSource(chunk.packed())));
     }
     kept.set(new Whole(found, batches));
@@ -348,7 +348,7 @@ public final class ShardStage {
     if (!matches(manifest)) {
       return null;
     }
-    List<Entry> newestFirst = entries().reversed();
+    List<Entry> newestFirst = entries(manifest).reversed();
     return () -> newestFirst.stream().map(this::readAndKeep).iterator();
   }
 

@@ -249,7 +249,7 @@ final class Attempt implements AutoCloseable {
     return targets;
   }
 
-  /** The settings of the connection that commits a replacement, each with its semicolon. */
+  /** What the connections of a replacement set, with its semicolon. */
   private static String toReplace(Owner owner, List<Target> targets) throws SQLException {
     StringJoiner ids = new StringJoiner(",", "SET replaced_table = '", "'; ").setEmptyValue("");
     for (Target target : targets) {
@@ -259,8 +259,7 @@ final class Attempt implements AutoCloseable {
                   + Sql.literal(target.storedName()))
           .forEach(ids::add);
     }
-    // Comparing takes as long as it takes. If this process dies, the connection closes.
-    return "SET idle_in_transaction_session_timeout = 0; " + ids;
+    return ids.toString();
   }
 
   /** If that write is committing, exactly one of the two wins, and the label then says which. */
@@ -373,7 +372,9 @@ final class Attempt implements AutoCloseable {
       List<TableColumns> tables,
       List<List<List<Piece>>> files)
       throws SQLException {
-    holder.set(toReplace(holder, targets));
+    String replacing = toReplace(holder, targets);
+    // Comparing takes as long as it takes. If this process dies, the connection closes.
+    holder.set("SET idle_in_transaction_session_timeout = 0; " + replacing);
     LongStream.Builder digests = LongStream.builder();
     List<List<Piece>> changes = new ArrayList<>();
     for (int i = 0; i < targets.size(); i++) {
@@ -384,7 +385,7 @@ final class Attempt implements AutoCloseable {
           .forEach(digests);
       changes.add(differences.changes());
     }
-    send(holder, setUp, tables, changes);
+    send(holder, setUp + replacing, tables, changes);
     return digests.build().toArray();
   }
 
@@ -421,7 +422,12 @@ final class Attempt implements AutoCloseable {
   }
 
   private long rehearse(Owner owner, Inspection inspection) throws SQLException {
-    long changes = owner.run(inspection::run);
+    long changes =
+        owner.run(
+            connection -> {
+              connection.tellWarnings(notes);
+              return inspection.run(connection);
+            });
     owner.run("ROLLBACK");
     notes.accept(String.format(Locale.ROOT, "the load would save %,d changes", changes));
     return 0;
@@ -433,6 +439,7 @@ final class Attempt implements AutoCloseable {
     try {
       return owner.run(
           connection -> {
+            connection.tellWarnings(notes);
             // A connection that resumes the write derives its rows anew, so those are checked anew.
             if (inspection != null) {
               inspection.run(connection);
