@@ -51,12 +51,17 @@ final class SideBySide {
   }
 
   /**
-   * The frozen rules have no event for a failed login, no seals, and another event for a change of
-   * shards.
+   * The frozen rules have no event for a failed login, no seals, no count of late rows, and another
+   * event for a change of shards.
    */
   private static boolean hasNewWords(CatalogState before, Request request) {
     return request instanceof Request.Submit submit
         && switch (submit.command()) {
+          case Command.Commit commit -> commit.leftOut() > 0;
+          case Command.CommitRows commit -> commit.leftOut() > 0;
+          case Command.IfUnchanged it ->
+              (it.commit() instanceof Command.CommitRows rows && rows.leftOut() > 0)
+                  || (it.commit() instanceof Command.Commit commit && commit.leftOut() > 0);
           case Command.Tick tick -> !tick.failedLogins().isEmpty();
           case Command.SetPolicies set -> set.readLease() != null;
           case Command.Define define ->

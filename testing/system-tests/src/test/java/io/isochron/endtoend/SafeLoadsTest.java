@@ -9,8 +9,10 @@ import io.isochron.loader.load.Check;
 import io.isochron.loader.load.Load;
 import io.isochron.loader.load.Loader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 class SafeLoadsTest extends OnCluster {
   @TempDir Path folder;
@@ -155,6 +158,73 @@ class SafeLoadsTest extends OnCluster {
     assertThat(placesIn(catchThrowable(() -> run(of("crate", replace, few, many)))))
         .isEqualTo(wanted);
     assertThat(first.rows("TABLE crate")).isEmpty();
+  }
+
+  @Test
+  void aLateLoadChangesNoNewerRowInAnyEngineUnlessItReplacesTheTable() throws Exception {
+    first.run(
+        "CREATE TABLE parcel (id INT PRIMARY KEY, seen INT, state TEXT) WITH (newer_by = 'seen', shards = 2)");
+    IntFunction<String> csv =
+        seen ->
+            "id,seen,state\n"
+                + IntStream.range(0, 400_000)
+                    .mapToObj(
+                        i ->
+                            i
+                                + ","
+                                + (i % 4 == 0 ? 2 : seen)
+                                + ",state "
+                                + seen
+                                + " "
+                                + i * 7919L
+                                + "\n")
+                    .collect(Collectors.joining());
+    long newer = run(of("parcel", false, file("3.csv", csv.apply(3))));
+    Path late = file("1.csv", csv.apply(1));
+    List<String> notes = new ArrayList<>();
+    long retry = Loader.load(cluster.connection(), of("parcel", false, late), notes::add);
+
+    assertThat(notes).anyMatch(it -> it.startsWith("300000 upserts are left out"));
+    assertThat(first.rows("SELECT row_count, left_out FROM sys.deltas WHERE delta = " + retry))
+        .containsExactly("100000,300000");
+    for (String engine : List.of("row", "column", "memory", "analytic")) {
+      second.run("SET engine = '" + engine + "'");
+      assertThat(
+              second.rows(
+                  "SELECT left(state, 7), sys_from FROM parcel WHERE id IN (4, 5) ORDER BY id"))
+          .containsExactly("state 1," + retry, "state 3," + newer);
+      assertThat(
+              second.rows(
+                  "SELECT left(state, 7), sys_from, count(*) FROM parcel GROUP BY 1, 2 ORDER BY 1"))
+          .containsExactly("state 1," + retry + ",100000", "state 3," + newer + ",300000");
+    }
+    run(of("parcel", true, late));
+    assertThat(first.rows("SELECT max(seen) FROM parcel")).containsExactly("2");
+  }
+
+  @Test
+  void oneCopyMayHaveMoreKeysThanItsGatewayCanRemember() throws Exception {
+    first.run(
+        "CREATE TABLE scan (id TEXT PRIMARY KEY, seen INT) WITH (newer_by = 'seen', shards = 2)");
+    String padding = "x".repeat(400);
+    Path rows = folder.resolve("scans.csv");
+    Files.write(
+        rows,
+        (Iterable<String>)
+            IntStream.range(0, 300_000)
+                    .mapToObj(i -> i % 150_000 + padding + "," + (i < 150_000 ? 5 : 4 + i % 2 * 2))
+                ::iterator);
+    try (Connection connection = cluster.connection().connect(0);
+        InputStream in = Files.newInputStream(rows)) {
+      assertThat(
+              connection
+                  .unwrap(PGConnection.class)
+                  .getCopyAPI()
+                  .copyIn("COPY scan FROM STDIN (FORMAT csv)", in))
+          .isEqualTo(225_000);
+    }
+    assertThat(first.rows("SELECT seen, count(*) FROM scan GROUP BY 1 ORDER BY 1"))
+        .containsExactly("5,75000", "6,75000");
   }
 
   private static List<String> placesIn(Throwable refusal) {

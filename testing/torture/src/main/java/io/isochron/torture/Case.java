@@ -33,6 +33,7 @@ enum Case {
   BATCHES(0, RandomFaults::batches),
   LEASES(0, RandomFaults::leases),
   CONTENTION(0, RandomFaults::contention),
+  SAFE_LOADS(0, RandomFaults::safeLoads),
   CATALOG_LOST(0, CatalogLoss::play),
   DEATH_AND_RESTART(0, run -> MemberFaults.play(run, MemberFaults::deathAndRestart)),
   LONG_ABSENCE(0, run -> MemberFaults.play(run, MemberFaults::longAbsence)),

@@ -1,8 +1,9 @@
 package io.isochron.torture;
 
-import io.isochron.testkit.contention.Contest;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.testkit.batching.Batcher;
+import io.isochron.testkit.contention.Contest;
+import io.isochron.testkit.feeding.Feeder;
 import io.isochron.testkit.reshaping.Link;
 import io.isochron.testkit.reshaping.Logbook;
 import io.isochron.testkit.reshaping.Notary;
@@ -78,6 +79,27 @@ final class RandomFaults {
         Map.of());
     notaries.forEach(notary -> insist(run, rig, notary::audit));
     run.note(notaries.stream().mapToInt(Notary::receipts).sum() + " receipts were verified");
+  }
+
+  static void safeLoads(Run run) throws IOException, SQLException {
+    Rig rig = run.start(run.options.nodes, true);
+    List<Feeder> clients = new ArrayList<>();
+    strike(
+        run,
+        rig,
+        (trial, random) -> {
+          Traffic traffic = Traffic.feeds(trial, random, clients);
+          rig.patience()
+              .until(
+                  "feeds have been saved",
+                  () -> clients.stream().allMatch(it -> it.commits() >= 3));
+          return traffic;
+        },
+        Map.of());
+    clients.forEach(client -> insist(run, rig, client::auditEngines));
+    run.note(
+        clients.stream().mapToInt(Feeder::commits).sum()
+            + " writes with late rows gave the model's rows");
   }
 
   static void batches(Run run) throws IOException, SQLException {

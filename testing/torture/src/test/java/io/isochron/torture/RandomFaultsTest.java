@@ -42,6 +42,11 @@ class RandomFaultsTest extends TortureRuns {
   }
 
   @Test
+  void aPreparedWriteShowsWhatItSavesAndNoLateRowIsSaved() {
+    assertPasses("--case=safe-loads", "--seconds=15", "--faults=KILL,KILL_LEADER");
+  }
+
+  @Test
   void promisesHoldWhileRealServersAreKilledPausedEmptiedAndSetBack() {
     assertPasses("--case=real-engines", "--seconds=0");
   }

@@ -49,6 +49,21 @@ public record DeltaRecord(
     this(delta, committedAt, write, label, user, tables, rowCount, fingerprint, kind, List.of(), 0);
   }
 
+  /** One that left nothing out. */
+  public DeltaRecord(
+      long delta,
+      Instant committedAt,
+      long write,
+      @Nullable String label,
+      String user,
+      List<String> tables,
+      long rowCount,
+      @Nullable String fingerprint,
+      @Nullable String kind,
+      List<Actor> actors) {
+    this(delta, committedAt, write, label, user, tables, rowCount, fingerprint, kind, actors, 0);
+  }
+
   public DeltaRecord ofKind(String known) {
     return new DeltaRecord(
         delta,

@@ -97,7 +97,7 @@ enum SysView {
       TEXT,
       INTEGER),
   TABLES(
-      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files shard_by created_delta cold_periods keep_between_tags shards read_lease",
+      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files shard_by created_delta cold_periods keep_between_tags shards read_lease newer_by",
       TEXT,
       TEXT,
       BIGINT,
@@ -115,6 +115,7 @@ enum SysView {
       BIGINT,
       BOOLEAN,
       INTEGER,
+      TEXT,
       TEXT),
   COLD_FILES(
       "table_name table_id file shard after_delta through_delta row_count bytes damaged",
@@ -486,7 +487,10 @@ enum SysView {
         total(whole, it -> it.snapshots().size()),
         !history.passesTags(),
         table.shardCount(),
-        lease == null ? null : SettingValues.span(lease.toMillis() + "ms"));
+        lease == null ? null : SettingValues.span(lease.toMillis() + "ms"),
+        table.schema().newerBy() == 0
+            ? null
+            : table.schema().column(table.schema().newerBy()).name());
   }
 
   private static long total(LogicalTable table, ToLongFunction<TableHistory> measure) {

@@ -1,7 +1,8 @@
 package io.isochron.torture.clients;
 
-import io.isochron.testkit.contention.Contest;
 import io.isochron.testkit.batching.Batcher;
+import io.isochron.testkit.contention.Contest;
+import io.isochron.testkit.feeding.Feeder;
 import io.isochron.testkit.reshaping.Logbook;
 import io.isochron.testkit.reshaping.Notary;
 import java.util.ArrayList;
@@ -98,6 +99,18 @@ public final class Traffic implements AutoCloseable {
     traffic.start(new Writer(trial, random.split(), 0));
     IntStream.range(0, 24)
         .forEach(i -> traffic.start(new Contending(trial, random.split(), i, contest)));
+    return traffic;
+  }
+
+  /** A writer, and clients that feed tables with {@code newer_by}, which it adds to a list. */
+  public static Traffic feeds(Trial trial, SplittableRandom random, List<Feeder> feeders) {
+    Traffic traffic = new Traffic();
+    traffic.start(new Writer(trial, random.split(), 0));
+    for (int i = 0; i < 4; i++) {
+      Feeding client = new Feeding(trial, random.split(), i);
+      feeders.add(client.feeder);
+      traffic.start(client);
+    }
     return traffic;
   }
 
