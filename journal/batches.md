@@ -61,7 +61,7 @@ Log entries for numbers fell from 1,000 to one a group, and so did proofs. `UPDA
 
 ## What is left
 
-Each of pgJDBC's four groups still waits for its probe and its lookup, and with a serial key for a log entry. The probe could run beside the work, and undo the group if anything had been defined.
+Unless the catalog and the memory engine are on the gateway's machine ([conflicts-by-key.md](conflicts-by-key.md)), each of pgJDBC's four groups still waits for its probe and its lookup, and with a serial key for a log entry. The probe could run beside the work, and undo the group if anything had been defined.
 Pipelines that alternate between statements share only the proof.
 
 # A large write on a UNIQUE column

@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class ContentionTest {
   private static final int CLIENTS = 12;
-  private static final int SAVED = 150;
+  private static final int BYSTANDERS = 20;
+  private static final int SAVED = 400;
   private static final Duration CHAOS = Duration.ofSeconds(6);
 
   static LongStream seeds() {
@@ -72,7 +73,7 @@ class ContentionTest {
     Futures.always(breaking, faults::heal);
     Contest contest = new Contest();
     List<Contender> clients =
-        IntStream.range(0, CLIENTS)
+        IntStream.range(0, CLIENTS + BYSTANDERS)
             .mapToObj(_ -> new SimLink(sessions, clock, sendingLoneStatements(sessions)))
             .map(link -> new Contender(contest, link, cluster.world.random()))
             .toList();
@@ -84,8 +85,10 @@ class ContentionTest {
         client -> {
           while (!breaking.isDone() || contest.savedChanges() < SAVED) {
             assertThat(deadline.hasPassed()).as("the clients are stuck").isFalse();
-            for (int turn = 0; turn < 5; turn++) {
-              client.turn();
+            if (clients.indexOf(client) < CLIENTS) {
+              IntStream.range(0, 5).forEach(_ -> client.turn());
+            } else {
+              client.addNote();
             }
             // All go on at the same moment, and so meet.
             long period = Duration.ofMillis(500).toNanos();
@@ -93,5 +96,7 @@ class ContentionTest {
           }
         });
     ReshapingTest.eventually(sessions, clock, contest::audit);
+    ReshapingTest.eventually(
+        sessions, clock, link -> assertThat(Contest.sharedEntries(link)).isPositive());
   }
 }

@@ -161,6 +161,10 @@ final class RandomFaults {
         },
         Map.of());
     insist(run, rig, contest::audit);
+    insist(
+        run,
+        rig,
+        link -> Broken.unless(Contest.sharedEntries(link) > 0, "no commits shared an entry"));
     run.note(contest.savedChanges() + " competing changes lost no update and broke no constraint");
   }
 

@@ -49,9 +49,19 @@ public final class Contender {
     }
   }
 
+  /** A statement that competes with none. Many such at once make commits share entries. */
+  public void addNote() {
+    long mark = contest.nextMark();
+    send(
+        Change.of("INSERT INTO contest_notes VALUES (%d, %d)".formatted(-mark, mark)), mark, false);
+  }
+
   private void send(boolean inBlock) {
     long mark = contest.nextMark();
-    Change change = anyChange(mark);
+    send(anyChange(mark), mark, inBlock);
+  }
+
+  private void send(Change change, long mark, boolean inBlock) {
     boolean isSaved;
     try {
       if (inBlock) {

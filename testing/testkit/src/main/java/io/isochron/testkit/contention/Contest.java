@@ -69,6 +69,12 @@ public final class Contest {
     return saved.size();
   }
 
+  /** How many deltas have shared their entry of the log with an earlier one. */
+  public static long sharedEntries(Link link) {
+    return Long.parseLong(
+        link.run("SELECT count(*) - count(DISTINCT write_id) FROM sys.deltas").getFirst());
+  }
+
   /** Throws if the history is wrong. No contender may be running. */
   public void audit(Link link) {
     link.run("BEGIN");

@@ -97,8 +97,8 @@ public final class Traffic implements AutoCloseable {
   public static Traffic contention(Trial trial, SplittableRandom random, Contest contest) {
     Traffic traffic = new Traffic();
     traffic.start(new Writer(trial, random.split(), 0));
-    IntStream.range(0, 24)
-        .forEach(i -> traffic.start(new Contending(trial, random.split(), i, contest)));
+    IntStream.range(0, 48)
+        .forEach(i -> traffic.start(new Contending(trial, random.split(), i, contest, i >= 24)));
     return traffic;
   }
 
