@@ -21,8 +21,13 @@ import java.util.function.IntSupplier;
  * shorter its pauses, so that no write meets a sudden flood. Thread-safe.
  */
 public final class UpkeepPacer {
-  /** Work that has waited this long is overdue, and after twice as long it no longer gives way. */
+  /** Work that has waited this long is overdue. Once it is late, its pauses end over as long. */
   static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /**
+   * Overdue checkpoints go round the copies in this time, at even gaps. Only then are they late.
+   */
+  static final Duration ROUND = PATIENCE.multipliedBy(2);
 
   /** A checkpoint that has begun holds its copy's files, so it takes a step at least this often. */
   static final Duration LONGEST_YIELD = Duration.ofSeconds(1);
@@ -36,14 +41,16 @@ public final class UpkeepPacer {
   private final Scheduler scheduler;
   private final BulkWrites writes;
   private final BooleanSupplier hasRoom;
-  private final Lane checkpoints = new Lane();
-  private final Lane merges = new Lane();
+  private final Lane checkpoints;
+  private final Lane merges;
 
   /** While {@code hasRoom} is false, stages must not be left to pile up. */
   public UpkeepPacer(Scheduler scheduler, BulkWrites writes, BooleanSupplier hasRoom) {
     this.scheduler = scheduler;
     this.writes = writes;
     this.hasRoom = hasRoom;
+    checkpoints = new Lane();
+    merges = new Lane();
   }
 
   BulkWrites writes() {
@@ -53,7 +60,7 @@ public final class UpkeepPacer {
   /** Runs a checkpoint in its turn. At each yield point it leaves the disk to a commit. */
   void checkpoint(Runnable work) {
     Deadline overdue = scheduler.deadline(PATIENCE);
-    Deadline latest = scheduler.deadline(PATIENCE.multipliedBy(2));
+    Deadline latest = scheduler.deadline(PATIENCE.multipliedBy(2).plus(ROUND));
     DoubleSupplier slack =
         () -> Math.min(slackUntil(latest), 2 - 2 * writes.backlog() / BulkWrites.STEADY_BACKLOG);
     Runnable giveWay =
@@ -67,8 +74,8 @@ public final class UpkeepPacer {
             return URGENT_AT_ONCE;
           }
           boolean isBehind = writes.allowsCheckpoint();
-          boolean isLate = overdue.hasPassed() && checkpoints.mustBeginOneToEndBy(latest);
-          return isLate || isBehind && !writes.awaitsDisk() ? 1 : 0;
+          boolean isItsTurn = overdue.hasPassed() && checkpoints.isTimeForNext(ROUND);
+          return isItsTurn || isBehind && !writes.awaitsDisk() ? 1 : 0;
         },
         () -> YieldPoint.with(giveWay, Futures.asSupplier(work)));
   }
@@ -103,7 +110,7 @@ public final class UpkeepPacer {
         });
   }
 
-  /** 1 until work is overdue, and then falling to 0. It is 0 while the disk is short of room. */
+  /** 1 until work is late, and then falling to 0. It is 0 while the disk is short of room. */
   private double slackUntil(Deadline latest) {
     return hasRoom.getAsBoolean()
         ? (double) latest.remainingUpTo(PATIENCE).toNanos() / PATIENCE.toNanos()
@@ -132,18 +139,20 @@ public final class UpkeepPacer {
     private final AtomicInteger waiting = new AtomicInteger();
     private final AtomicInteger running = new AtomicInteger();
     private final Signal finished = new Signal();
-    private volatile long lastBegunAt;
+    private volatile long lastBegunAt = scheduler.nanoTime() - ROUND.toNanos();
 
-    /** Whether the next must begin now, for all that wait to begin at even gaps by some time. */
-    boolean mustBeginOneToEndBy(Deadline end) {
-      return scheduler.nanoTime() - lastBegunAt >= end.remaining().toNanos() / waiting.get();
+    /** The most that have waited since none did. */
+    private final AtomicInteger longest = new AtomicInteger(1);
+
+    /** Whether the next must begin, for the whole queue to begin at even gaps within some time. */
+    boolean isTimeForNext(Duration round) {
+      return scheduler.nanoTime() - lastBegunAt >= round.toNanos() / longest.get();
     }
 
     void run(IntSupplier limit, Runnable work) {
       BooleanSupplier mayStart = () -> !writes.areFlowing() || running.get() < limit.getAsInt();
-      if (waiting.getAndIncrement() == 0) {
-        lastBegunAt = scheduler.nanoTime();
-      }
+      int place = waiting.incrementAndGet();
+      longest.updateAndGet(most -> place == 1 ? 1 : Math.max(most, place));
       Locks.holding(
           first,
           () -> {

@@ -119,25 +119,33 @@ class UpkeepPacerTest {
           node.receiveFor(UpkeepPacer.PATIENCE.dividedBy(2));
           assertThat(node.begun).hasValue(1);
           node.receiveFor(UpkeepPacer.PATIENCE);
-          assertThat(node.begun).hasValue(2);
+          assertThat(node.begun).as("one of each").hasValue(2);
           node.receiveFor(UpkeepPacer.PATIENCE.dividedBy(2).plusSeconds(1));
-          assertThat(node.begun).hasValue(6);
+          assertThat(node.begun).as("three merges").hasValue(4);
+          node.receiveFor(UpkeepPacer.ROUND);
+          assertThat(node.begun)
+              .as("six merges, and checkpoints three at once")
+              .hasValueGreaterThanOrEqualTo(10);
         });
   }
 
   @Test
-  void checkpointsThatAreOverdueTogetherBeginAtEvenGaps() {
+  void checkpointsThatAreOverdueTogetherBeginAtEvenGapsRoundAfterRound() {
     play(
         node -> {
           node.writes.arrived(MESSAGE);
           for (int copy = 0; copy < 15; copy++) {
-            node.clock.start(() -> node.pacer.checkpoint(node.begun::incrementAndGet));
+            node.clock.start(
+                () -> {
+                  node.pacer.checkpoint(node.begun::incrementAndGet);
+                  node.pacer.checkpoint(node.begun::incrementAndGet);
+                });
           }
           node.receiveFor(UpkeepPacer.PATIENCE.minus(STEP));
           assertThat(node.begun).hasValue(0);
-          for (int third = 1; third <= 3; third++) {
-            node.receiveFor(UpkeepPacer.PATIENCE.dividedBy(3));
-            assertThat(node.begun).hasValueBetween(5 * third, 5 * third + 1);
+          for (int third = 1; third <= 5; third++) {
+            node.receiveFor(UpkeepPacer.ROUND.dividedBy(3));
+            assertThat(node.begun).hasValueBetween(5 * third - 1, 5 * third + 1);
           }
         });
   }
