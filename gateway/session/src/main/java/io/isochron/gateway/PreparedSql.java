@@ -15,7 +15,7 @@ import io.isochron.gateway.change.RunsTogether;
 import io.isochron.gateway.change.Undo;
 import io.isochron.gateway.consumer.Peek;
 import io.isochron.gateway.read.CompiledPlan;
-import io.isochron.gateway.read.KeyLookup;
+import io.isochron.gateway.read.LoopQueries;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.read.Queries;
@@ -383,7 +383,7 @@ final class PreparedSql implements Prepared {
     }
     dispatch.requireUsable(toRun);
     session.startStatement();
-    return KeyLookup.run(session, requireNonNull(plan), parameters, general);
+    return LoopQueries.run(session, requireNonNull(plan), parameters, general);
   }
 
   private CompiledPlan currentPlan(

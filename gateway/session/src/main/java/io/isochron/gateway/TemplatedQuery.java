@@ -8,7 +8,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.gateway.read.CompiledPlan;
-import io.isochron.gateway.read.KeyLookup;
+import io.isochron.gateway.read.LoopQueries;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.read.Queries;
@@ -36,12 +36,10 @@ record TemplatedQuery(
     dispatch.requireUsable(template.query());
     CompiledPlan cached = plans.cached(template.text(), template.types(), zone());
     Optional<Parameters> parameters =
-        cached == null || cached.pointRead() == null
-            ? Optional.empty()
-            : attempt(() -> values(cached));
+        cached == null || !cached.mayRunOnLoop() ? Optional.empty() : attempt(() -> values(cached));
     return parameters.isEmpty()
         ? general()
-        : KeyLookup.run(session, requireNonNull(cached), parameters.get(), this::general);
+        : LoopQueries.run(session, requireNonNull(cached), parameters.get(), this::general);
   }
 
   private CompletableFuture<Result> general() {

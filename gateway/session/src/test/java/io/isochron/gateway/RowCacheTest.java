@@ -9,6 +9,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One gateway reads the same rows again and again, while the other changes them. */
 class RowCacheTest extends GatewayTest {
@@ -34,6 +36,29 @@ class RowCacheTest extends GatewayTest {
       assertThat(two.run("SELECT a FROM #_l WHERE v = 5 ORDER BY a")).isEqualTo("k1;k2");
     }
     assertThat(requests()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT n + 1 FROM # WHERE id = 1 | 11",
+        "SELECT 1 FROM # WHERE id = 1 AND name IS NOT NULL | 1",
+        "SELECT n FROM # WHERE id = 1 AND n = 20 | ''",
+        "SELECT name FROM # WHERE id = 2 ORDER BY id LIMIT 21 | b",
+        "SELECT name FROM # WHERE id = 2 LIMIT 1 OFFSET 1 | ''",
+        "SELECT count(*) FROM # WHERE id = 3 | 0",
+        "SELECT count(*) FROM # WHERE id = 1.5 | 0"
+      })
+  void soDoReadsByKeyThatComputeSomething(String query, String answer) throws SQLException {
+    long before = 0;
+    for (int round = 0; round < 3; round++) {
+      before = requests();
+      assertThat(two.run(query)).isEqualTo(answer);
+    }
+    assertThat(requests()).isEqualTo(before);
+    one.run("DELETE FROM #");
+    assertThat(two.run(query)).isEqualTo(query.contains("count") ? "0" : "");
   }
 
   @Test

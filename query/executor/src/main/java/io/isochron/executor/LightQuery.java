@@ -28,7 +28,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LightQuery {
   /** What one run reads, and the values of the table's {@link TableRef#arguments}. */
-  public record Input(FewRows rows, long[] arguments) {}
+  public sealed interface Input {
+    long[] arguments();
+  }
+
+  /** The row of one key. */
+  public record ByKey(byte[] key, long[] arguments) implements Input {}
+
+  /** Those of a key's first columns, or of an index. */
+  public record ByValues(FewRows rows, long[] arguments) implements Input {}
 
   private static final int MOST_PARTS = 200;
 
@@ -71,7 +79,7 @@ public final class LightQuery {
               && areCheap(pipeline.conditions(), _ -> false)
               && areCheap(table.arguments(), _ -> false);
       LightQuery query = light ? new LightQuery(pipeline, callsSession) : null;
-      return query != null && query.read.mayFindFew() ? query : null;
+      return query != null && (query.read.mayFindFew() || query.read.isOfOneKey()) ? query : null;
     }
     return switch (plan) {
       case Plan.Project it when areCheap(it.columns(), quickSessionCalls) ->
@@ -138,7 +146,11 @@ public final class LightQuery {
                 new SharedResults(Set.of()),
                 false)
             .evaluators();
+    byte[] key = read.soleKey(evaluators);
+    if (key != null) {
+      return new ByKey(key, read.arguments(evaluators));
+    }
     FewRows rows = read.fewRows(evaluators);
-    return rows == null ? null : new Input(rows, read.arguments(evaluators));
+    return rows == null ? null : new ByValues(rows, read.arguments(evaluators));
   }
 }

@@ -32,6 +32,7 @@ class ReadLeasesTest {
   private static final long SEEDS = Long.getLong("simulation.seeds", 20);
   private static final Duration LEASE = Duration.ofSeconds(2);
   private static final String BY_KEY = "SELECT v FROM t WHERE k = 1";
+  private static final String COMPUTED = "SELECT v + 1 FROM t WHERE k = 1 AND v IS NOT NULL";
 
   private final List<Method<?, ?>> messages = new ArrayList<>();
   private SimCluster cluster;
@@ -133,8 +134,11 @@ class ReadLeasesTest {
   void readsSendNoProbeAndRenewTheirLeaseBesideCommitsToOtherTables() {
     play(
         () -> {
+          send(COMPUTED);
+          takeLease();
           for (int read = 0; read < 100; read++) {
             assertThat(send(BY_KEY)).containsExactly("0");
+            assertThat(send(COMPUTED)).containsExactly("1");
             timeOf("UPSERT INTO u VALUES (1, 1)");
             clock.sleep(Duration.ofMillis(50));
           }

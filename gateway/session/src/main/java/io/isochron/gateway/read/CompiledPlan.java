@@ -83,6 +83,10 @@ public record CompiledPlan(
     return planned instanceof Planned.Select select ? select.pointRead() : null;
   }
 
+  public boolean mayRunOnLoop() {
+    return pointRead() != null || light != null;
+  }
+
   /**
    * The function of each column, if it selects only the session's deltas, as they are or cast to an
    * integer or text; otherwise none.

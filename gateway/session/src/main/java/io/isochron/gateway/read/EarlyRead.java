@@ -30,19 +30,33 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class EarlyRead<T> {
   /** What was read, and the statement's delta. */
-  record Found<T>(long statementDelta, T rows) {}
+  record Found<T>(long statementDelta, T rows) {
+    <R> Found<R> with(R others) {
+      return new Found<>(statementDelta, others);
+    }
+  }
+
+  /**
+   * The table of a query.
+   *
+   * @param showsDelta whether it calls {@code read_delta()}, which a lease on one table does not
+   *     keep the latest
+   */
+  record Target(TableName written, TableRef planned, OptionalLong namedDelta, boolean showsDelta) {}
 
   final SessionState session;
   private final TableName written;
   private final TableRef planned;
   private final @Nullable Long fixedDelta;
   private final OptionalLong namedDelta;
+  private final boolean showsDelta;
 
-  EarlyRead(SessionState session, TableName written, TableRef planned, OptionalLong namedDelta) {
+  EarlyRead(SessionState session, Target target) {
     this.session = session;
-    this.written = written;
-    this.planned = planned;
-    this.namedDelta = namedDelta;
+    written = target.written;
+    planned = target.planned;
+    namedDelta = target.namedDelta;
+    showsDelta = target.showsDelta;
     fixedDelta = session.fixedDelta();
   }
 
@@ -56,9 +70,6 @@ abstract class EarlyRead<T> {
 
   /** The last change to any shard that it reads. */
   abstract long lastChange(Table table);
-
-  /** Whether it calls {@code read_delta()}, which a lease on one table does not keep the latest. */
-  abstract boolean showsDelta();
 
   /** Nothing, if the general path must answer. */
   final CompletableFuture<Optional<Found<T>>> run() {
@@ -74,7 +85,7 @@ abstract class EarlyRead<T> {
     if (atHand == null && !hasOpenWrite()) {
       atHand = session.cluster().catalog().freshNow();
     }
-    if (atHand == null && namedDelta.isEmpty() && !showsDelta()) {
+    if (atHand == null && namedDelta.isEmpty() && !showsDelta) {
       CatalogState leased = session.readFloor().leased(planned.id(), settings);
       atHand = leased != null && session.syncsNext() ? leased : null;
     }

@@ -17,12 +17,14 @@ import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * A light query's run over the rows that were fetched for it. Nothing here waits: whatever would
- * have to is refused, which sends the query down the general path.
+ * have to is refused, which sends the query down the general path. A read by key has that key's
+ * row, whether or not it exists.
  */
 record RowsAtHand(
     SessionState session, Parameters parameters, long statementDelta, List<KeyedRow> rows)
@@ -73,6 +75,9 @@ record RowsAtHand(
 
   @Override
   public List<StoredRow> lookup(BytesVector keys) {
+    if (keys.size() == 1 && rows.size() == 1 && Arrays.equals(keys.get(0), rows.getFirst().key())) {
+      return List.of(rows.getFirst().row());
+    }
     throw notAtHand();
   }
 

@@ -141,8 +141,14 @@ final class KeyLookup {
     };
   }
 
+  /** Whether its conditions name no list of keys. */
+  boolean isOfOneKey() {
+    return alternatives.size() == 1
+        && alternatives.getFirst().stream().allMatch(it -> it.count(MAX_COMBINATIONS) == 1);
+  }
+
   /** Distinct and ascending. */
-  private BytesVector keys(Evaluators evaluators) {
+  BytesVector keys(Evaluators evaluators) {
     BytesVector keys = combinations(alternatives.getFirst(), evaluators);
     for (List<Restriction> alternative : alternatives.subList(1, alternatives.size())) {
       BytesVector more = combinations(alternative, evaluators);

@@ -3,6 +3,7 @@ package io.isochron.executor.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.KeyedRow;
@@ -139,6 +140,17 @@ public final class TableRead {
 
   public boolean isLookup() {
     return lookup != null;
+  }
+
+  /** Whether it names one whole key, so that {@link #soleKey} may have an answer. */
+  public boolean isOfOneKey() {
+    return lookup != null && lookup.isOfOneKey();
+  }
+
+  /** The key that it looks up, or null if that is none or several. */
+  public byte @Nullable [] soleKey(Evaluators evaluators) {
+    BytesVector keys = lookup == null ? null : lookup.keys(evaluators);
+    return keys == null || keys.size() != 1 ? null : keys.get(0);
   }
 
   /** Whether it fixes a column, so that {@link #fewRows} may have an answer. */
