@@ -135,6 +135,13 @@ final class Ascii {
 
   /** Writes a number with at least {@code width} digits. */
   static void writeNumber(long value, int width, ByteSink out) {
+    if (width == 2 && value >= 0 && value < 100) { // Most parts of dates, times and amounts.
+      int at = out.extend(2);
+      int tens = (int) value / 10;
+      out.array()[at] = (byte) ('0' + tens);
+      out.array()[at + 1] = (byte) ('0' + (int) value - 10 * tens);
+      return;
+    }
     if (value < 0) {
       out.writeByte('-');
     }

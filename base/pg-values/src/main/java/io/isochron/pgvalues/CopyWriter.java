@@ -20,6 +20,9 @@ public final class CopyWriter {
   private final boolean[] forceQuote;
   private final byte[] nullText;
 
+  /** Numbers and times have no tab, backslash or line end. */
+  private final boolean[] isNeverEscaped;
+
   /** The bytes that a value cannot hold bare. */
   private final boolean[] reserved = new boolean[256];
 
@@ -54,6 +57,11 @@ public final class CopyWriter {
         options.isCsv() ? "\r\n" + (char) options.quote() : "\\" + LineFields.ESCAPED_CONTROLS;
     others.chars().forEach(character -> reserved[character] = true);
     reserved[options.delimiter()] = true;
+    isNeverEscaped = new boolean[types.size()];
+    for (int column = 0; column < types.size(); column++) {
+      isNeverEscaped[column] =
+          !options.isCsv() && options.delimiter() == '\t' && !types.get(column).holdsBytes();
+    }
   }
 
   /** Writes the header, if there is one. */
@@ -88,7 +96,9 @@ public final class CopyWriter {
       } else {
         int start = out.size();
         formats[column].write(columns[column], row, out);
-        protect(start, forceQuote[column], out);
+        if (!isNeverEscaped[column]) {
+          protect(start, forceQuote[column], out);
+        }
       }
     }
     out.writeByte('\n');

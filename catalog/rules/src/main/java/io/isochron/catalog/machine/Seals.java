@@ -35,7 +35,7 @@ public final class Seals {
           "sealing a tag needs version 5 of the cluster; finish the upgrade first");
     }
     Permits.requireForTag(rights, tag);
-    return Tags.tablesOf(state, tag);
+    return Tags.tablesOf(state, tag, true);
   }
 
   /** Refuses a seal that was worked out for other tables than the tag's. */

@@ -19,7 +19,7 @@ final class Tags {
 
   static void create(Draft draft, Command.CreateTag create) {
     long delta = create.delta();
-    List<Table> tables = tablesOf(draft.before, create);
+    List<Table> tables = tablesOf(draft.before, create, create.seal() != null);
     if (create.seal() != null) {
       Seals.requireFitting(create.seal(), tables);
     }
@@ -31,12 +31,20 @@ final class Tags {
   }
 
   /** Those that a new tag would keep, unless it must be refused. */
-  static List<Table> tablesOf(CatalogState state, Command.CreateTag create) {
+  static List<Table> tablesOf(CatalogState state, Command.CreateTag create, boolean isSealed) {
     if (state.tags().containsKey(create.name())) {
       throw SqlState.DUPLICATE_OBJECT.error("tag \"%s\" already exists".formatted(create.name()));
     }
-    if (state.tags().size() >= MOST_TAGS) {
-      throw SqlState.LIMIT_EXCEEDED.error("there are " + MOST_TAGS + " tags; drop some first");
+    // Sealed tags never go, so they must not use up the room of the others, which backups need.
+    if (state.tags().size() >= MOST_TAGS
+        && state.tags().values().stream().filter(it -> isSealed == (it.seal() != null)).count()
+            >= MOST_TAGS) {
+      throw SqlState.LIMIT_EXCEEDED.error(
+          "there are "
+              + MOST_TAGS
+              + (isSealed
+                  ? " sealed tags, which is all that a cluster holds"
+                  : " tags; drop some first"));
     }
     long delta = create.delta();
     state.requireCommitted(delta);

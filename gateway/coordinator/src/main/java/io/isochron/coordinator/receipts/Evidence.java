@@ -17,6 +17,11 @@ public interface Evidence {
    */
   BatchCursor versions(Table generation, Scan scan);
 
+  /** The deltas whose rows it holds once more, for reads that end at or before them. Ascending. */
+  default List<Long> snapshots(Table generation) {
+    return List.of();
+  }
+
   /** The next deltas after one, in order: at most so many, and at least one if there is any. */
   List<DeltaRecord> deltas(long after, int most);
 }

@@ -2,6 +2,7 @@ package io.isochron.coordinator.receipts;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Octets;
@@ -146,6 +147,11 @@ public final class LiveCopies {
     @Override
     public String name() {
       return name;
+    }
+
+    @Override
+    public List<Long> snapshots(Table generation) {
+      return generation.history().snapshots().stream().map(ColdRange::through).toList();
     }
 
     @Override

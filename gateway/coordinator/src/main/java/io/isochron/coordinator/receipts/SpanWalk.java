@@ -1,5 +1,7 @@
 package io.isochron.coordinator.receipts;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.state.Octets;
 import io.isochron.catalog.state.SaltTree;
 import io.isochron.catalog.state.Salts;
@@ -9,9 +11,6 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
-import io.isochron.core.bytes.ByteSink;
-import io.isochron.core.schema.Column;
-import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Scan;
 import java.security.DigestException;
@@ -20,8 +19,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +40,11 @@ final class SpanWalk {
   private final long first;
   private final long last;
   private final SaltTree tree;
-  private final Lines lines;
-  private final ByteSink line = new ByteSink();
   private final MessageDigest sha = Octets.sha256();
   private final byte[] leaf = new byte[Leaves.LEAF_BYTES];
   private final Map<Long, OfDelta> deltas = new HashMap<>();
   private final OfDelta alive = new OfDelta(0);
+  private final NavigableMap<Long, MessageDigest> watched = new TreeMap<>();
   private long versions;
   private long erased;
 
@@ -84,10 +83,6 @@ final class SpanWalk {
     this.first = first;
     this.last = last;
     this.tree = tree;
-    lines =
-        new Lines(
-            Stream.concat(Stream.of(DataType.BIGINT), schema.columns().stream().map(Column::type))
-                .toList());
     for (Salts.Stub stub : stubs) {
       if (stub.ended() == 0 || stub.ended() > first) {
         erased++;
@@ -108,16 +103,47 @@ final class SpanWalk {
     return deltas.computeIfAbsent(delta, OfDelta::new);
   }
 
-  void add(Batch batch) {
-    Vector[] columns = columnsOf(batch);
-    walk(batch, (row, home, rank, _) -> leafOf(columns, row, home, rank));
+  /** Any thread may call this, for any batch. */
+  VersionLines linesOf(Batch batch) {
+    return VersionLines.of(schema, batch);
+  }
+
+  void add(VersionLines lines) {
+    walk(lines.versions(), (row, home, rank, _) -> leafOf(lines, row, home, rank));
+    if (!watched.isEmpty()) {
+      glance(lines);
+    }
+  }
+
+  /** Has it also sum up the lines of the rows at one delta, for {@link #rowsAt}. */
+  void watch(long delta) {
+    watched.put(delta, Octets.sha256());
+  }
+
+  /** As {@link #add}, where only the watched deltas are wanted. */
+  void glance(VersionLines lines) {
+    LongVector from = lines.versions().longs(ColumnIds.SYS_FROM);
+    LongVector to = lines.versions().longs(ColumnIds.SYS_TO);
+    for (int row = 0; row < from.size(); row++) {
+      for (var next = watched.ceilingEntry(from.get(row));
+          next != null && next.getKey() < to.get(row);
+          next = watched.higherEntry(next.getKey())) {
+        lines.addTo(next.getValue(), row);
+      }
+    }
+  }
+
+  /** Once the walk has ended. Walks that were given the same rows at the delta agree on it. */
+  Octets rowsAt(long delta) {
+    return new Octets(requireNonNull(watched.get(delta)).digest());
   }
 
   /** The stubs of the versions that differ, or are missing, once a batch has been erased. */
   List<Salts.Stub> stubs(Batch batch, Batch left) {
     List<Salts.Stub> stubs = new ArrayList<>();
-    Vector[] columns = left.rows() == 0 ? new Vector[0] : columnsOf(left);
-    Vector[] whole = columnsOf(batch);
+    Vector[] before =
+        IntStream.of(schema.valueIds()).mapToObj(batch::column).toArray(Vector[]::new);
+    Vector[] after = IntStream.of(schema.valueIds()).mapToObj(left::column).toArray(Vector[]::new);
     LongVector from = batch.longs(ColumnIds.SYS_FROM);
     LongVector leftFrom = left.longs(ColumnIds.SYS_FROM);
     BytesVector keys = batch.keys();
@@ -132,8 +158,9 @@ final class SpanWalk {
                   && leftFrom.get(at) == from.get(row)
                   && keys.compare(row, leftKeys, at) == 0;
           next[0] += stays ? 1 : 0;
-          if (!stays || losesValue(whole, row, columns, at)) {
-            Octets kept = new Octets(leafOf(whole, row, home, rank).clone());
+          if (!stays || losesValue(before, row, after, at)) {
+            Octets kept =
+                new Octets(leafOf(linesOf(batch.slice(row, row + 1)), 0, home, rank).clone());
             stubs.add(
                 new Salts.Stub(
                     home.delta,
@@ -141,7 +168,7 @@ final class SpanWalk {
                     from.get(row),
                     writtenRank,
                     kept,
-                    stays ? remainder(columns, at) : null));
+                    stays ? linesOf(left.slice(at, at + 1)).digestOf(0) : null));
           }
           return null;
         });
@@ -180,10 +207,10 @@ final class SpanWalk {
   }
 
   /** It holds until the next call. */
-  private byte[] leafOf(Vector[] columns, int row, OfDelta home, long rank) {
+  private byte[] leafOf(VersionLines lines, int row, OfDelta home, long rank) {
     Salts.Stub stub = home.ended().stub();
     if (stub != null) {
-      Octets found = remainder(columns, row);
+      Octets found = lines.digestOf(row);
       return (found.equals(stub.remainder()) ? stub.leaf() : found).bytes();
     }
     SaltTree.Block salts = home.salts;
@@ -191,35 +218,14 @@ final class SpanWalk {
       salts = tree.blockWith(home.delta, rank);
       home.salts = salts;
     }
-    line.truncate(0);
-    line.write(salts.salts(), salts.offsetOf(rank), SaltTree.BYTES);
-    lines.write(columns, row, line);
-    sha.update(line.array(), 0, line.size());
+    sha.update(salts.salts(), salts.offsetOf(rank), SaltTree.BYTES);
+    lines.addTo(sha, row);
     try {
       sha.digest(leaf, 0, leaf.length);
     } catch (DigestException e) {
       throw new IllegalStateException(e);
     }
     return leaf;
-  }
-
-  private Octets remainder(Vector[] columns, int row) {
-    line.truncate(0);
-    lines.write(columns, row, line);
-    return Octets.digestOf(line.toArray());
-  }
-
-  /** SYS_FROM, and then the table's columns in their order. */
-  private Vector[] columnsOf(Batch batch) {
-    Vector[] key = schema.keyCodec().decode(batch.keys());
-    Vector[] columns = new Vector[1 + schema.columns().size()];
-    columns[0] = batch.column(ColumnIds.SYS_FROM);
-    for (int i = 1; i < columns.length; i++) {
-      int id = schema.columns().get(i - 1).id();
-      int inKey = schema.keyIds().indexOf(id);
-      columns[i] = inKey < 0 ? batch.column(id) : key[inKey];
-    }
-    return columns;
   }
 
   Sums finish() {

@@ -201,7 +201,7 @@ public final class TagSealer {
             through,
             new SaltTree(after, through, salts),
             List.of());
-    effort.drain(evidence.versions(generation, walk.scan(generation)), walk::add);
+    effort.drain(evidence.versions(generation, walk.scan(generation)), walk::linesOf, walk::add);
     SpanWalk.Sums sums = walk.finish();
     DeltaRecords records = new DeltaRecords(evidence, through);
     List<TagSeal.Mark> marks = new ArrayList<>();

@@ -6,6 +6,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Octets;
 import io.isochron.catalog.state.SaltTree;
+import io.isochron.catalog.state.Salts;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.TagSeal;
@@ -187,7 +188,13 @@ public final class Verifier {
             task.until,
             new SaltTree(span.after(), span.through(), span.salts()),
             span.salts().stubs());
-    effort.drain(task.evidence.versions(generation, walk.scan(generation)), walk::add);
+    List<Long> snapshots =
+        task.evidence.snapshots(generation).stream()
+            .filter(it -> first <= it && isOfSpan(task.sealed, it) && it < task.until)
+            .toList();
+    snapshots.forEach(walk::watch);
+    effort.drain(
+        task.evidence.versions(generation, walk.scan(generation)), walk::linesOf, walk::add);
     SpanWalk.Sums sums = walk.finish();
     TagSeal.Mark start = start(task.sealed, first);
     long since = Math.max(first, start.delta());
@@ -201,10 +208,44 @@ public final class Verifier {
               "the rows of \"%s\" at delta %d differ in %s, in a version that was written by delta %d or earlier"
                   .formatted(task.table, task.until, task.evidence.name(), since));
     }
+    for (long delta : snapshots) {
+      if (difference == null && !walk.rowsAt(delta).equals(rowsAt(task, delta))) {
+        difference =
+            new Difference(
+                delta,
+                "the cold snapshot of \"%s\" at delta %d differs from its versions, as %s gives them"
+                    .formatted(task.table, delta, task.evidence.name()));
+      }
+    }
     if (difference != null) {
       report.accept(difference);
     }
     return new Checked(since, sums.versions(), sums.erased());
+  }
+
+  /** The delta before a span may have other columns. Then the span before ends with it. */
+  private static boolean isOfSpan(SealedSpan sealed, long delta) {
+    Table generation = sealed.generation();
+    return generation.existsAt(delta)
+        && TagSealer.readAlike(
+            generation.schemaAt(delta), generation.schemaAt(sealed.span().through()));
+  }
+
+  /** A scan of a whole span passes over the snapshots within it, which other reads go by. */
+  private Octets rowsAt(Task task, long delta) {
+    TagSeal.Span span = task.sealed.span();
+    Table generation = task.sealed.generation();
+    SpanWalk walk =
+        new SpanWalk(
+            generation.schemaAt(span.through()),
+            delta,
+            delta,
+            new SaltTree(delta, delta, Salts.NONE),
+            List.of());
+    walk.watch(delta);
+    effort.drain(
+        task.evidence.versions(generation, walk.scan(generation)), walk::linesOf, walk::glance);
+    return walk.rowsAt(delta);
   }
 
   /** The link from which the chain can be followed without what deltas up to a floor did. */

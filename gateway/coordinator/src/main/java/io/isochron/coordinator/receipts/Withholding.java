@@ -79,6 +79,7 @@ public final class Withholding {
               span.salts().stubs());
       effort.drain(
           evidence.versions(generation, walk.scan(generation)),
+          batch -> batch,
           batch -> sink.accept(walk.stubs(batch, erasure.apply(generation, batch))));
     }
   }

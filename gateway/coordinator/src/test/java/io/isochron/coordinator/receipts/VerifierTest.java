@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 /** One table, whose delta d replaces the row with the key d modulo {@link #KEYS}. */
 class VerifierTest {
   private static final int KEYS = 1000;
+  private static final long SNAPSHOT = 1500;
   private static final int VALUE = ColumnIds.of(1, false);
   private static final Schema SCHEMA =
       new Schema(
@@ -62,6 +63,7 @@ class VerifierTest {
           List.of());
   private Map<String, Tag> tags = Map.of();
   private long last;
+  private UnaryOperator<Batch> inSnapshot = it -> it;
 
   @AfterEach
   void stop() {
@@ -84,10 +86,18 @@ class VerifierTest {
       public BatchCursor versions(Table generation, Scan scan) {
         Iterator<Batch> keys =
             LongStream.range(0, KEYS)
-                .mapToObj(key -> change.apply(versionsOf(key, scan)))
+                .mapToObj(
+                    key ->
+                        (scan.last() == SNAPSHOT ? change.andThen(inSnapshot) : change)
+                            .apply(versionsOf(key, scan)))
                 .filter(it -> it.rows() > 0)
                 .iterator();
         return () -> keys.hasNext() ? keys.next() : null;
+      }
+
+      @Override
+      public List<Long> snapshots(Table generation) {
+        return List.of(SNAPSHOT);
       }
 
       @Override
@@ -194,7 +204,7 @@ class VerifierTest {
     Digests digests = new Digests();
     Salts salts = Salts.of(new Octets(new byte[SaltTree.BYTES]));
     SpanWalk walk = new SpanWalk(SCHEMA, 0, last, new SaltTree(0, last, salts), List.of());
-    evidence(it -> it).versions(table, walk.scan(table)).forEach(walk::add);
+    evidence(it -> it).versions(table, walk.scan(table)).forEach(it -> walk.add(walk.linesOf(it)));
     SpanWalk.Sums sums = walk.finish();
     TagSeal.Mark head = digests.head(Digests.BEGINNING, 0, last, SCHEMA);
     TagSeal.Mark mark = head;
@@ -221,6 +231,14 @@ class VerifierTest {
         .hasMessageContaining("delta 2200 is the first");
     assertThatThrownBy(() -> verify(setting(1700, 0L)))
         .hasMessageContaining("the rows of \"t\" at delta 2500");
+  }
+
+  @Test
+  void aColdSnapshotWithinASpanIsCheckedToo() {
+    seal(2500);
+    inSnapshot = setting(900, 0L);
+    assertThatThrownBy(() -> verify(it -> it))
+        .hasMessageContaining("snapshot of \"t\" at delta 1500");
   }
 
   @Test

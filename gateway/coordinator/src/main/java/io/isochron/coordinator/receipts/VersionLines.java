@@ -1,0 +1,48 @@
+package io.isochron.coordinator.receipts;
+
+import io.isochron.catalog.state.Octets;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Some versions, each with the line that its leaf is made of. Writing those is half of all the
+ * work, and depends on no other batch.
+ */
+record VersionLines(Batch versions, byte[] text, int[] starts) {
+  static VersionLines of(Schema schema, Batch versions) {
+    List<DataType> types = new ArrayList<>(List.of(DataType.BIGINT));
+    List<Vector> columns = new ArrayList<>(List.of(versions.column(ColumnIds.SYS_FROM)));
+    Vector[] key = schema.keyCodec().decode(versions.keys());
+    for (Column column : schema.columns()) {
+      int inKey = schema.keyIds().indexOf(column.id());
+      types.add(column.type());
+      columns.add(inKey < 0 ? versions.column(column.id()) : key[inKey]);
+    }
+    Lines lines = new Lines(types);
+    Vector[] vectors = columns.toArray(Vector[]::new);
+    ByteSink text = new ByteSink(Math.toIntExact(versions.byteSize()));
+    int[] starts = new int[versions.rows() + 1];
+    for (int row = 0; row < versions.rows(); row++) {
+      lines.write(vectors, row, text);
+      starts[row + 1] = text.size();
+    }
+    return new VersionLines(versions, text.array(), starts);
+  }
+
+  void addTo(MessageDigest sha, int row) {
+    sha.update(text, starts[row], starts[row + 1] - starts[row]);
+  }
+
+  Octets digestOf(int row) {
+    return Octets.digestOf(Arrays.copyOfRange(text, starts[row], starts[row + 1]));
+  }
+}
