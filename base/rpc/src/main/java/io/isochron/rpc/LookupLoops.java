@@ -1,5 +1,9 @@
 package io.isochron.rpc;
 
+import java.util.stream.Stream;
+import java.util.function.IntToLongFunction;
+import io.netty.util.concurrent.EventExecutor;
+import io.isochron.core.run.OwnCores;
 import io.isochron.core.run.Cores;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -72,18 +76,33 @@ public final class LookupLoops {
 
   private final EventLoopGroup group;
   private final List<EventLoop> loops = new ArrayList<>();
+  private final List<Polling> pollings;
   private volatile Seating seating;
   private volatile @Nullable LongToIntFunction demand;
   private volatile long reviewAt;
 
   public LookupLoops(int threads, Cores cores) {
-    group = Transport.loops("net", threads, cores, Cores.Duty.LOOKUP);
-    group.forEach(loop -> loops.add((EventLoop) loop));
+    pollings = Stream.generate(Polling::new).limit(threads).toList();
+    group = Transport.loops("net", threads, pollings.iterator()::next);
+    for (EventExecutor loop : group) {
+      Polling polling = pollings.get(loops.size());
+      loops.add((EventLoop) loop);
+      loop.execute(
+          () -> {
+            cores.place(Cores.Duty.LOOKUP);
+            polling.runsOn(Cores.callingThread());
+          });
+    }
     seating = new Seating(threads);
   }
 
   public EventLoopGroup group() {
     return group;
+  }
+
+  /** Each loop, in the order in which a rising load takes them into use. */
+  public List<OwnCores.Loop> pollable() {
+    return List.copyOf(pollings);
   }
 
   List<EventLoop> all() {
@@ -98,9 +117,9 @@ public final class LookupLoops {
           loops.stream()
               .mapToLong(loop -> ((SingleThreadEventExecutor) loop).threadProperties().id())
               .toArray();
-      follow(
-          new LoopDemand(ids.length, loop -> threads.getThreadCpuTime(ids[loop]), System.nanoTime())
-              ::loopsAt);
+      IntToLongFunction worked =
+          loop -> threads.getThreadCpuTime(ids[loop]) - pollings.get(loop).polledNanos();
+      follow(new LoopDemand(ids.length, worked, System.nanoTime())::loopsAt);
     }
   }
 

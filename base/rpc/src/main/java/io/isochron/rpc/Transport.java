@@ -1,5 +1,8 @@
 package io.isochron.rpc;
 
+import java.nio.channels.spi.SelectorProvider;
+import io.netty.channel.SelectStrategyFactory;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.isochron.core.run.Cores;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -27,10 +30,17 @@ public final class Transport {
 
   /** Event loops on daemon threads. */
   public static EventLoopGroup loops(String name, int threads) {
+    return loops(name, threads, DefaultSelectStrategyFactory.INSTANCE);
+  }
+
+  /** The same. {@code waiting} is asked once for each loop, in their order. */
+  static EventLoopGroup loops(String name, int threads, SelectStrategyFactory waiting) {
     return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory(name, true),
-        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        EPOLL
+            ? EpollIoHandler.newFactory(0, waiting)
+            : NioIoHandler.newFactory(SelectorProvider.provider(), waiting));
   }
 
   /** The same, started now and placed for a duty. */

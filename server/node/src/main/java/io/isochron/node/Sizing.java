@@ -77,7 +77,7 @@ public record Sizing(
 
   private static final int MEMORY_PARTS = 8;
 
-  private static final String MEMORY_ENGINE = "memory";
+  static final String MEMORY_ENGINE = "memory";
   private static final String ROW_ENGINE = "row";
 
   private static final int FEWEST_TO_SPARE = 8;
@@ -105,9 +105,7 @@ public record Sizing(
   static Sizing of(
       ClusterConfig config, NodeConfig node, long machineBytes, int machineCores, Rights rights) {
     boolean hasTimeLimit = rights == Rights.LIMITED_TIME;
-    String host = node.rpc().address().host();
-    List<NodeConfig> here =
-        config.nodes().stream().filter(other -> other.rpc().address().host().equals(host)).toList();
+    List<NodeConfig> here = beside(config, node);
     int cores = here.size() >= CROWD ? coresInACrowd(node, machineCores) : machineCores;
     long share =
         node.memoryMb() != 0
@@ -167,6 +165,12 @@ public record Sizing(
         here.size(),
         !isLocal(node) && answersReads(node),
         idlesBulkWork);
+  }
+
+  /** The nodes of a node's machine, itself included. */
+  static List<NodeConfig> beside(ClusterConfig config, NodeConfig node) {
+    String host = node.rpc().address().host();
+    return config.nodes().stream().filter(it -> it.rpc().address().host().equals(host)).toList();
   }
 
   private static boolean isLocal(NodeConfig node) {

@@ -1,5 +1,7 @@
 package io.isochron.node;
 
+import java.io.IOException;
+import io.isochron.core.run.OwnCores;
 import io.isochron.backup.BackupCatalogServer;
 import io.isochron.backup.Encoder;
 import io.isochron.backup.Receiver;
@@ -77,7 +79,7 @@ public final class Wiring {
   private static final Logger LOG = LoggerFactory.getLogger(Wiring.class);
 
   /**
-   * Has a gateway add and give up loops at random, which it otherwise does only on a machine of its
+   * Has a gateway add and give up loops, and poll, at random, which it otherwise does only on a machine of its
    * own and under load. That is only slower. The fault test sets it; see
    * journal/votes-with-lookups.md.
    */
@@ -125,8 +127,15 @@ public final class Wiring {
             cores,
             Wiring::halt);
     if (RESTLESS_LOOPS && node.role().equals(Node.GATEWAY)) {
-      int loops = size.lookupThreads(node.role());
-      network.lookupLoops().follow(_ -> 1 + ThreadLocalRandom.current().nextInt(loops));
+      List<OwnCores.Loop> loops = network.lookupLoops().pollable();
+      network
+          .lookupLoops()
+          .follow(
+              _ -> {
+                int last = ThreadLocalRandom.current().nextInt(loops.size());
+                loops.get(last).pollFor(Duration.ofMillis(2));
+                return 1 + last;
+              });
     } else if (size.idlesBulkWork() && node.role().equals(Node.GATEWAY)) {
       network.lookupLoops().followLoad();
     }
@@ -148,6 +157,7 @@ public final class Wiring {
   private void start(DataFolder folder) {
     LOG.info("Starting {} on {} with {} and {}", node.name(), node.rpc().listen(), size, cores);
     idleBulkWork();
+    giveCoresToBusyLoops();
     folder.version().keepCurrent(scheduler);
     Optional<UUID> known = folder.cluster();
     known.ifPresent(network::belongTo);
@@ -226,6 +236,23 @@ public final class Wiring {
     if (size.idlesBulkWork() && Linux.IS_RUNNING && !cores.idleBulkWork(onlyCompilers, LOG::info)) {
       LOG.warn(
           "Point reads will wait behind bulk work, since this process may not lower a thread's niceness, or finds no chrt; start it with LimitNICE=+0 or `ulimit -e 20`, and install util-linux");
+    }
+  }
+
+  private void giveCoresToBusyLoops() {
+    if (!size.idlesBulkWork()) {
+      return;
+    }
+    List<OwnCores.Loop> loops = network.lookupLoops().pollable();
+    List<Integer> ranks = LoopRanks.of(config, node, size);
+    Map<Integer, OwnCores.Loop> ranked = new TreeMap<>();
+    for (int i = 0; i < ranks.size(); i++) {
+      ranked.put(ranks.get(i), loops.get(i));
+    }
+    try {
+      cores.giveToBusyLoops(ranked);
+    } catch (IOException e) {
+      LOG.info("Point reads get no cores of their own, for want of /dev/shm: {}", e.toString());
     }
   }
 

@@ -1,5 +1,7 @@
 package io.isochron.core.run;
 
+import java.util.Map;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -47,7 +49,7 @@ public final class Cores {
 
   /** The JVM's threads that a safepoint waits for, and those that watch over the others. */
   private static final String NEVER_IDLE =
-      "VM .*|RuntimeWorker.*|ZDriver.*|ZDirector|Signal Dispatch|lull-collector|idle-class|carrier-watch";
+      "VM .*|RuntimeWorker.*|ZDriver.*|ZDirector|Signal Dispatch|lull-collector|idle-class|carrier-watch|own-cores";
 
   private static final String CARRIERS = "ForkJoinPool.*|VirtualThread.*";
 
@@ -165,6 +167,24 @@ public final class Cores {
                     ? name.matches(COMPILERS)
                     : !prompt.contains(thread) && !name.matches(NEVER_IDLE + "|" + CARRIERS),
             log);
+  }
+
+  /**
+   * From now on keeps off the cores that the machine's busy event loops claim, and lets this
+   * process's own claim one each. Where cores are spared for good, nothing changes.
+   *
+   * @param loops by their rank among all the loops of the machine
+   * @throws IOException if the machine's nodes have no memory to share their claims in
+   */
+  public void giveToBusyLoops(Map<Integer, OwnCores.Loop> loops) throws IOException {
+    if (ranksThreads && spared.isEmpty()) {
+      OwnCores.start(all, loops);
+    }
+  }
+
+  /** The calling thread's id in the system; 0 if that is not known. */
+  public static int callingThread() {
+    return OwnThreads.caller();
   }
 
   /** Lookups that sleep are not held to the spared cores, which may be too few or busy. */

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** This process's threads and their cores, as Linux shows them in {@code /proc}. */
-final class OwnThreads implements IdleClass.Threads {
+final class OwnThreads implements IdleClass.Threads, OwnCores.Threads {
   private static final String TASKS = "/proc/self/task/";
 
   /** In a core's line of {@code /proc/stat}: idle, waiting for a disk, and taken by the host. */
@@ -64,6 +64,20 @@ final class OwnThreads implements IdleClass.Threads {
     String times =
         stat.startsWith(") R", stat.lastIndexOf(')')) ? read(TASKS + thread + "/schedstat") : "";
     return times.isEmpty() ? -1 : Long.parseLong(times.substring(0, times.indexOf(' ')));
+  }
+
+  @Override
+  public CoreNeed.Times timesOf(OwnCores.Loop loop) {
+    String[] times = read(TASKS + loop.thread() + "/schedstat").split(" ", -1);
+    return times.length < 2
+        ? new CoreNeed.Times(0, 0, 0)
+        : new CoreNeed.Times(
+            Long.parseLong(times[0]), Long.parseLong(times[1]), loop.polledNanos());
+  }
+
+  @Override
+  public void place(int thread, BitSet cores) {
+    Linux.setAffinity(thread, cores);
   }
 
   @Override

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.isochron.core.run.BootFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -30,13 +31,9 @@ import org.slf4j.LoggerFactory;
  * system in memory. Where there is none to be had it ends with the process, and starts as zeros.
  */
 final class BootPage implements AutoCloseable {
-  static final Path USUAL_PLACE = Path.of("/dev/shm");
-
   private static final Logger LOG = LoggerFactory.getLogger(BootPage.class);
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final String KIND = "isochron run memory 1";
-  private static final Set<PosixFilePermission> PRIVATE =
-      PosixFilePermissions.fromString("rwx------");
 
   private final MemorySegment memory;
   private final @Nullable FileChannel file;
@@ -49,7 +46,7 @@ final class BootPage implements AutoCloseable {
   static BootPage open(MemberSettings settings, int bytes) {
     if (settings.bootMemory() != null) {
       try {
-        return open(ownFolderIn(settings.bootMemory()), settings, bytes);
+        return open(BootFolder.in(settings.bootMemory()), settings, bytes);
       } catch (IOException | OverlappingFileLockException e) {
         LOG.info(
             "{} keeps nothing in {}, so its next start needs more of the others: {}",
@@ -59,20 +56,6 @@ final class BootPage implements AutoCloseable {
       }
     }
     return new BootPage(Arena.ofAuto().allocate(bytes, Long.BYTES), null);
-  }
-
-  private static Path ownFolderIn(Path place) throws IOException {
-    if (!Files.getFileStore(place).type().equals("tmpfs")) {
-      throw new IOException("it is not in memory");
-    }
-    Object user = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
-    Path folder = place.resolve("isochron-" + user);
-    Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(PRIVATE));
-    if (!Files.getAttribute(folder, "unix:uid", NOFOLLOW_LINKS).equals(user)
-        || !Files.getPosixFilePermissions(folder, NOFOLLOW_LINKS).equals(PRIVATE)) {
-      throw new IOException(folder + " is open to other users");
-    }
-    return folder;
   }
 
   /** The file has the memory, and then lines that say whose it is. */
@@ -104,7 +87,7 @@ final class BootPage implements AutoCloseable {
   /** Deletes the pages of members that have ended, and whose node's folder is gone. */
   private static void sweep(Path folder, Path own, int bytes) throws IOException {
     try (Stream<Path> pages = Files.list(folder)) {
-      for (Path page : pages.filter(it -> !it.equals(own)).toList()) {
+      for (Path page : pages.filter(it -> !it.equals(own) && Files.isRegularFile(it)).toList()) {
         try {
           byte[] all = Files.readAllBytes(page);
           String[] label =

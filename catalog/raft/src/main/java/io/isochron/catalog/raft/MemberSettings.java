@@ -1,5 +1,6 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.core.run.BootFolder;
 import io.isochron.catalog.history.History;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +52,6 @@ public record MemberSettings(
         replaceAfter,
         replaceAfter.multipliedBy(DEMOTION_WAITS),
         startsWithMemberAbsent,
-        BootPage.USUAL_PLACE);
+        BootFolder.USUAL_PLACE);
   }
 }

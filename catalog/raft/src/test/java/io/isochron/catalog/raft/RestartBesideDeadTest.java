@@ -4,6 +4,7 @@ import static io.isochron.catalog.raft.Members.THREE;
 import static io.isochron.catalog.raft.Members.without;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.core.run.BootFolder;
 import io.isochron.catalog.Catalog;
 import io.isochron.core.run.Futures;
 import io.isochron.rpc.Lane;
@@ -39,7 +40,7 @@ class RestartBesideDeadTest {
     @Override
     public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext test)
         throws IOException {
-      return Files.createTempDirectory(BootPage.USUAL_PLACE, "isochron-test");
+      return Files.createTempDirectory(BootFolder.USUAL_PLACE, "isochron-test");
     }
   }
 
