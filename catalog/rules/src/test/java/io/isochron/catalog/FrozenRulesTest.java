@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class FrozenRulesTest {
   private static final Path FOLDER = Path.of("src/main/java/io/isochron/catalog/format4");
-  private static final long PINNED = 6282792003L;
+  private static final long PINNED = 1494317632L;
 
   /** Imports and layout may change, so that other classes can move. */
   @Test

@@ -121,6 +121,7 @@ final class AuditEvents {
                   "set_owner",
                   before.nameOf(it.thing()),
                   "from " + before.access().on(it.thing()).owner() + " to " + it.owner());
+          default -> throw Rules.later(as.command());
         };
     // Views also go with a table or a column, whose owner sees these events.
     Rights rights = before.rights(as.user());

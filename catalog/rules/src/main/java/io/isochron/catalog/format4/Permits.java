@@ -108,6 +108,7 @@ final class Permits {
           rights.requireSuperuser("give a view to another user");
         }
       }
+      default -> throw Rules.later(as.command());
     }
   }
 
