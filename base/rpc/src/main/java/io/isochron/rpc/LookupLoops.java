@@ -1,18 +1,18 @@
 package io.isochron.rpc;
 
-import java.util.stream.Stream;
-import java.util.function.IntToLongFunction;
-import io.netty.util.concurrent.EventExecutor;
-import io.isochron.core.run.OwnCores;
 import io.isochron.core.run.Cores;
+import io.isochron.core.run.OwnCores;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

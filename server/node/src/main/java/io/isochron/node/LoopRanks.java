@@ -27,7 +27,8 @@ final class LoopRanks {
       boolean isMemory = other.role().equals(Sizing.MEMORY_ENGINE);
       if (isMemory || other.role().equals(Node.GATEWAY)) {
         for (int i = 0; i < size.lookupThreads(other.role()); i++) {
-          loops.add(new Loop(other.name(), isMemory ? i * GATEWAY_LOOPS_A_MEMORY_LOOP : i, isMemory));
+          loops.add(
+              new Loop(other.name(), isMemory ? i * GATEWAY_LOOPS_A_MEMORY_LOOP : i, isMemory));
         }
       }
     }

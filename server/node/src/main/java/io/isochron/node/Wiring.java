@@ -1,7 +1,5 @@
 package io.isochron.node;
 
-import java.io.IOException;
-import io.isochron.core.run.OwnCores;
 import io.isochron.backup.BackupCatalogServer;
 import io.isochron.backup.Encoder;
 import io.isochron.backup.Receiver;
@@ -41,6 +39,7 @@ import io.isochron.core.run.Cores;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Linux;
+import io.isochron.core.run.OwnCores;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.SystemScheduler;
 import io.isochron.engine.Engine;
@@ -59,6 +58,7 @@ import io.isochron.supervisor.Supervisor;
 import io.isochron.supervisor.SupervisorSettings;
 import io.isochron.supervisor.Upgrades;
 import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -79,8 +79,8 @@ public final class Wiring {
   private static final Logger LOG = LoggerFactory.getLogger(Wiring.class);
 
   /**
-   * Has a gateway add and give up loops, and poll, at random, which it otherwise does only on a machine of its
-   * own and under load. That is only slower. The fault test sets it; see
+   * Has a gateway add and give up loops, and poll, at random, which it otherwise does only on a
+   * machine of its own and under load. That is only slower. The fault test sets it; see
    * journal/votes-with-lookups.md.
    */
   private static final boolean RESTLESS_LOOPS = Boolean.getBoolean("isochron.restlessLoops");

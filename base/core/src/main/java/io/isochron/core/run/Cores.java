@@ -1,9 +1,9 @@
 package io.isochron.core.run;
 
-import java.util.Map;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;

@@ -90,7 +90,8 @@ public final class OwnCores {
     loops.forEach(
         (rank, loop) -> {
           if (rank < claimable.size()) {
-            seats.add(new Seat(loop, claimable.get(rank), new CoreNeed(threads.timesOf(loop), now)));
+            seats.add(
+                new Seat(loop, claimable.get(rank), new CoreNeed(threads.timesOf(loop), now)));
           }
         });
   }

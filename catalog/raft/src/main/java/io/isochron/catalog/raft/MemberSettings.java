@@ -1,7 +1,7 @@
 package io.isochron.catalog.raft;
 
-import io.isochron.core.run.BootFolder;
 import io.isochron.catalog.history.History;
+import io.isochron.core.run.BootFolder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;

@@ -4,8 +4,8 @@ import static io.isochron.catalog.raft.Members.THREE;
 import static io.isochron.catalog.raft.Members.without;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isochron.core.run.BootFolder;
 import io.isochron.catalog.Catalog;
+import io.isochron.core.run.BootFolder;
 import io.isochron.core.run.Futures;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
