@@ -210,10 +210,9 @@ class SafeLoadsTest extends OnCluster {
     Path rows = folder.resolve("scans.csv");
     Files.write(
         rows,
-        (Iterable<String>)
-            IntStream.range(0, 300_000)
-                    .mapToObj(i -> i % 150_000 + padding + "," + (i < 150_000 ? 5 : 4 + i % 2 * 2))
-                ::iterator);
+        IntStream.range(0, 300_000)
+            .mapToObj(i -> i % 150_000 + padding + "," + (i < 150_000 ? 5 : 4 + i % 2 * 2))
+            .toList());
     try (Connection connection = cluster.connection().connect(0);
         InputStream in = Files.newInputStream(rows)) {
       assertThat(
