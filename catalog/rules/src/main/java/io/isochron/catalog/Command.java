@@ -619,6 +619,7 @@ public sealed interface Command {
    * @param leavesRetain the same for {@code retainFor}
    * @param passesTags the opposite of {@code keep_between_tags}; null leaves that as it is
    * @param readLease the table's {@code read_lease}; zero is none, and null leaves it as it is
+   * @param expectEvery the same for {@code expect_every}
    */
   record SetPolicies(
       int table,
@@ -627,10 +628,15 @@ public sealed interface Command {
       @Since(2) boolean leavesHot,
       @Since(2) boolean leavesRetain,
       @Since(3) @Nullable Boolean passesTags,
-      @Since(5) @Nullable Duration readLease)
+      @Since(5) @Nullable Duration readLease,
+      @Since(5) @Nullable Duration expectEvery)
       implements Definition {
     public static SetPolicies ofReadLease(int table, Duration length) {
-      return new SetPolicies(table, null, null, true, true, null, length);
+      return new SetPolicies(table, null, null, true, true, null, length, null);
+    }
+
+    public static SetPolicies ofExpectEvery(int table, Duration span) {
+      return new SetPolicies(table, null, null, true, true, null, null, span);
     }
 
     public SetPolicies(
@@ -640,7 +646,7 @@ public sealed interface Command {
         boolean leavesHot,
         boolean leavesRetain,
         @Nullable Boolean passesTags) {
-      this(table, hotFor, retainFor, leavesHot, leavesRetain, passesTags, null);
+      this(table, hotFor, retainFor, leavesHot, leavesRetain, passesTags, null, null);
     }
 
     public SetPolicies(int table, @Nullable Age hotFor, @Nullable Age retainFor) {

@@ -36,7 +36,7 @@ final class SystemViewSteps {
           equal.forEach((column, value) -> wanted.put(column, run.evaluators().value(value)));
           return wanted.values().stream().anyMatch(value -> value.isNull(0))
               ? () -> null
-              : run.context().systemView(view.name(), wanted);
+              : run.context().systemView(view.name(), wanted, view.unread());
         });
   }
 

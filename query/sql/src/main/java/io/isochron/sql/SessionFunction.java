@@ -33,6 +33,8 @@ public enum SessionFunction {
   CANCEL_WRITE(BOOLEAN, BIGINT),
   /** Returns its argument. */
   RESUME_WRITE(BIGINT, BIGINT),
+  /** Takes a table, and what keeps this client from loading it. Returns whether anything does. */
+  REPORT_FEED(BOOLEAN, TEXT, TEXT),
   VERSION(TEXT),
   /** The second argument, false if it was left out, asks for NULL in place of an error. */
   CURRENT_SETTING(TEXT, TEXT, BOOLEAN),

@@ -13,8 +13,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The report of {@code isochron status}: nodes, tables, how far each engine is behind, whether the
- * largest zone and machine could be lost, the disks that will be full first, and the version.
+ * The report of {@code isochron status}: what needs attention, nodes, tables, how far each engine
+ * is behind, whether the largest zone and machine could be lost, the disks that will be full first,
+ * and the version.
  */
 public final class Status {
   private static final List<String> QUERIES =
@@ -45,6 +46,7 @@ public final class Status {
     try (Statement statement = connection.createStatement()) {
       statement.execute("SET max_wait = '3s'");
     }
+    printTroubles(connection, out);
     for (String query : QUERIES) {
       print(connection, query, out);
     }
@@ -55,6 +57,21 @@ public final class Status {
         throw e;
       }
       out.println("This gateway has an older release, so the cluster's version cannot rise yet.");
+    }
+  }
+
+  /** Nothing, if there are none or the gateway's release does not know of any. */
+  private static void printTroubles(Connection connection, PrintWriter out) throws SQLException {
+    try {
+      List<String> troubles = Sql.column(connection, "SELECT trouble FROM sys.troubles");
+      troubles.forEach(it -> out.println("WARNING: " + it));
+      if (!troubles.isEmpty()) {
+        out.println();
+      }
+    } catch (SQLException e) {
+      if (!"42P01".equals(e.getSQLState())) {
+        throw e;
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import io.isochron.engine.Engine;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +128,17 @@ public final class HealthCalls {
       long watchedSeconds,
       @Nullable Long bytesADay,
       @Nullable String advice) {
+    /**
+     * Whether it is full, or will be within a week. One load can dominate the first hour of a
+     * watch, so until then only two hours count as soon.
+     */
+    public boolean isAboutToFill() {
+      Double days = daysLeft();
+      return freeBytes == 0
+          || (days != null
+              && days < (watchedSeconds >= Duration.ofHours(1).toSeconds() ? 7 : 2.0 / 24));
+    }
+
     /** Null unless the disk fills. */
     public @Nullable Double daysLeft() {
       return bytesADay == null || bytesADay <= 0

@@ -63,7 +63,7 @@ final class SideBySide {
               (it.commit() instanceof Command.CommitRows rows && rows.leftOut() > 0)
                   || (it.commit() instanceof Command.Commit commit && commit.leftOut() > 0);
           case Command.Tick tick -> !tick.failedLogins().isEmpty();
-          case Command.SetPolicies set -> set.readLease() != null;
+          case Command.SetPolicies set -> set.readLease() != null || set.expectEvery() != null;
           case Command.Define define ->
               define.parts().stream()
                   .anyMatch(it -> changesShards(before, it.command()) || seals(it));

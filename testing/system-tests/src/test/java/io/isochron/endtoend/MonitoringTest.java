@@ -144,6 +144,8 @@ class MonitoringTest extends OnCluster {
     browser.await("all shards", () -> browser.count(marks + ".current") == 64);
     browser.awaitText("#headline", "Every node is up");
     assertThat(readiness()).isEqualTo(new Page(200, "ready\n"));
+    first.run("SELECT report_feed('shipments', 'a bad file')");
+    browser.awaitText("#headline", "The feed of shipments has stopped: a bad file");
   }
 
   @Test

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.isochron.client.Status;
 import io.isochron.loader.input.Dialect;
 import io.isochron.loader.load.Check;
 import io.isochron.loader.load.Load;
 import io.isochron.loader.load.Loader;
+import io.isochron.loader.watch.Watcher;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -17,6 +21,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -224,6 +229,51 @@ class SafeLoadsTest extends OnCluster {
     }
     assertThat(first.rows("SELECT seen, count(*) FROM scan GROUP BY 1 ORDER BY 1"))
         .containsExactly("5,75000", "6,75000");
+  }
+
+  @Test
+  void statusWarnsForAsLongAsABadFileStopsAWatchedFolder() throws Exception {
+    first.run("CREATE TABLE pallet (id INT PRIMARY KEY, kg INT) WITH (shards = 2)");
+    file("incoming/1.csv", "id,kg\n1,-1\n2,2\n");
+    List<Check> checks = Check.read(file("light.sql", "SELECT id FROM pallet WHERE kg < 0"));
+    Watcher watcher =
+        new Watcher(
+            cluster::connection,
+            folder.resolve("incoming"),
+            of("pallet", false).checkedBy(checks, false),
+            true,
+            _ -> {},
+            _ -> {});
+    Thread thread =
+        Thread.ofPlatform()
+            .start(
+                new FutureTask<>(
+                    () -> {
+                      watcher.run();
+                      return true;
+                    }));
+    try {
+      while (!status().contains("WARNING: The feed of pallet has stopped")) {
+        Thread.sleep(50);
+      }
+      Path error = folder.resolve("incoming/_failed/1.csv.error");
+      assertThat(error).content().contains("id=1");
+      Files.delete(error);
+      while (status().contains("feed of pallet")) {
+        Thread.sleep(50);
+      }
+    } finally {
+      thread.interrupt();
+      thread.join();
+    }
+  }
+
+  private String status() throws SQLException {
+    StringWriter text = new StringWriter();
+    try (Connection connection = cluster.connection().connect(1)) {
+      Status.print(connection, new PrintWriter(text, true));
+    }
+    return text.toString();
   }
 
   private static List<String> placesIn(Throwable refusal) {

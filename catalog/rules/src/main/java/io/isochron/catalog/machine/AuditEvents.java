@@ -65,6 +65,12 @@ final class AuditEvents {
               it.names().stream().map(name -> AuditEvent.of("drop_sequence", name, ""));
           case Command.SetEngines it ->
               one("set_engines", table(before, it.table()), EngineList.print(it.engines()));
+          case Command.SetPolicies it when it.expectEvery() != null ->
+              one(
+                  "set_policy",
+                  table(before, it.table()),
+                  "expect_every: "
+                      + (it.expectEvery().isZero() ? "off" : it.expectEvery().toMillis() + "ms"));
           case Command.SetPolicies it when it.readLease() != null ->
               one(
                   "set_policy",

@@ -25,6 +25,11 @@ final class Retention {
 
   static void setPolicies(Draft draft, Command.SetPolicies set) {
     Table table = draft.table(set.table());
+    Duration expected = set.expectEvery();
+    if (expected != null) {
+      table =
+          table.withOptions(table.options().withExpectEvery(expected.isZero() ? null : expected));
+    }
     Duration lease = set.readLease();
     if (lease != null) {
       table = table.withOptions(table.options().withReadLease(lease.isZero() ? null : lease));

@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  *     on clocks and delays commits. It spares point reads on separate machines most of their
  *     messages, so set it for a table that is read far more often than it changes. See
  *     journal/read-leases.md
+ * @param expectEvery how long it may go unchanged before its feed counts as stopped
  */
 @Since(5)
-public record TableOptions(@Nullable Duration readLease) {
-  public static final TableOptions NONE = new TableOptions(null);
+public record TableOptions(@Nullable Duration readLease, @Nullable Duration expectEvery) {
+  public static final TableOptions NONE = new TableOptions(null, null);
 
   public TableOptions withReadLease(@Nullable Duration length) {
-    return new TableOptions(length);
+    return new TableOptions(length, expectEvery);
+  }
+
+  public TableOptions withExpectEvery(@Nullable Duration span) {
+    return new TableOptions(readLease, span);
   }
 }

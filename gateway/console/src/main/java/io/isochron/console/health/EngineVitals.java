@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class EngineVitals implements Vitals {
   private static final Duration FAR_BEHIND = Duration.ofSeconds(30);
   private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(2);
-  private static final int FEW_DAYS = 7;
 
   /** Over a shorter time, one load would pass for the disk's usual rate. */
   private static final Duration LONG_WATCH = Duration.ofHours(1);
@@ -99,7 +98,9 @@ public final class EngineVitals implements Vitals {
   private static void checkDisk(Checkup checkup, HealthCalls.DiskOutlook disk) {
     double days = Objects.requireNonNullElse(disk.daysLeft(), Double.POSITIVE_INFINITY);
     checkup.put(Metric.DISK_DAYS_LEFT, days);
-    if (days < FEW_DAYS && disk.watchedSeconds() >= LONG_WATCH.toSeconds()) {
+    if (disk.daysLeft() != null
+        && disk.isAboutToFill()
+        && disk.watchedSeconds() >= LONG_WATCH.toSeconds()) {
       checkup.add(
           new Trouble(
               "The disk is filling",

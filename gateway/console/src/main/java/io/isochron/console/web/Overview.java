@@ -48,7 +48,8 @@ final class Overview {
               """),
           new Query(
               "writes",
-              "SELECT write_id, label, user_name, tables, opened_at, gateway FROM sys.writes ORDER BY write_id"),
+              "SELECT write_id, label, user_name, tables, opened_at, gateway, row_count, phase, waiting_on FROM sys.writes ORDER BY write_id"),
+          new Query("troubles", "SELECT kind, trouble FROM sys.troubles WHERE kind <> 'node'"),
           new Query(
               "consumers",
               "SELECT name, delta, tables, state, deltas_behind, advanced_at FROM sys.consumers ORDER BY name"),

@@ -26,13 +26,14 @@ export function setHeadline(className, words) {
 }
 
 /** The one thing that most needs attention. */
-function headline({nodes, tables}, copies) {
+function headline({nodes, tables, troubles}, copies) {
   const down = nodes.filter(node => node.state === 'down').map(node => node.name);
   const some = n => (n === 1 ? '1 copy is' : `${whole(n)} copies are`);
   const healing = nodes.some(node => node.trouble?.includes('healing: ')) ? ', and the cluster is healing' : '';
   if (down.length) return ['down', `${list(down)} ${down.length > 1 ? 'are' : 'is'} down${healing}`];
   if (copies.down) return ['down', `${some(copies.down)} down`];
   if (tables.some(it => it.damaged_cold_files)) return ['down', 'Cold history is damaged'];
+  if (troubles.length) return ['down', troubles[0].trouble + (troubles.length > 1 ? ` (and ${troubles.length - 1} more in sys.troubles)` : '')];
   if (copies.fenced) return ['fenced', `${some(copies.fenced)} fenced, and will be rebuilt`];
   if (copies.rebuilding) return ['rebuilding', `${some(copies.rebuilding)} being rebuilt`];
   if (copies.lagging && !copies.lag) return ['lagging', `${some(copies.lagging)} catching up`];
@@ -93,6 +94,8 @@ export function updatePanels(overview, copies) {
   show(byId('writes'), table(writes, 'None.', {
     Write: it => text(String(it.write_id)),
     'Open for': it => text(span(session.clock - it.opened_at)),
+    Rows: it => number(it.row_count),
+    Phase: it => text(it.waiting_on ? `${it.phase}, waits for ${it.waiting_on}` : it.phase),
     Tables: it => text(it.tables),
     Label: it => text(it.label),
     User: it => text(it.user_name),

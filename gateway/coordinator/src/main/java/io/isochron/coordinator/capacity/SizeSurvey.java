@@ -74,4 +74,11 @@ public final class SizeSurvey implements Loads.Weights {
   HealthCalls.@Nullable Sizes answerOf(Node node) {
     return byNode.get(node.name());
   }
+
+  public long bytesOfAllCopies(int table) {
+    return byTable.entrySet().stream()
+        .filter(it -> it.getKey().table == table)
+        .mapToLong(it -> it.getValue().getSum())
+        .sum();
+  }
 }

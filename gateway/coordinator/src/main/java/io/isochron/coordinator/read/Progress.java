@@ -77,10 +77,20 @@ public final class Progress {
       Map<String, Node> nodes, List<Resilience.Verdict> verdicts, Deadline stale) {}
 
   private final Peers peers;
+  private final RowCounts rowCounts = new RowCounts();
   private volatile @Nullable Outlook outlook;
 
   public Progress(Catalog catalog, Network network, Scheduler scheduler) {
     peers = new Peers(catalog, network, scheduler);
+  }
+
+  public RowCounts rowCounts() {
+    return rowCounts;
+  }
+
+  /** What the copies take now. */
+  public SizeSurvey sizes(CatalogState state) {
+    return new Sizes(peers, Duration.ZERO).refresh(state.nodes());
   }
 
   /** How the disk of each engine node stands, if the node answers and has looked. */
@@ -113,7 +123,7 @@ public final class Progress {
     Outlook known = outlook;
     if (known == null || known.stale.hasPassed() || !known.nodes.equals(state.nodes())) {
       // The survey must be younger than the state, or copies that have been built seem missing.
-      SizeSurvey sizes = new Sizes(peers, Duration.ZERO).refresh(state.nodes());
+      SizeSurvey sizes = sizes(state);
       Map<Node, HealthCalls.Report> reports = engineReports(state, AWAIT_TIMEOUT);
       long began = peers.scheduler().nanoTime();
       List<Resilience.Verdict> verdicts = new Resilience(state, sizes, reports).verdicts();

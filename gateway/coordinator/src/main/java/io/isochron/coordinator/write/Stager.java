@@ -280,7 +280,8 @@ final class Stager {
   }
 
   private void awaitOldest() {
-    List<Shipped> chunks = Futures.join(inFlight.element().shipped);
+    List<Shipped> chunks =
+        writes.nodeWaits().during(write, () -> Futures.join(inFlight.element().shipped));
     inFlight.remove();
     shipped.addAll(chunks);
     chunks.forEach(chunk -> manifests.merge(chunk.shard, chunk.manifest, Manifest::plus));

@@ -616,7 +616,7 @@ public final class Write {
                 new Command.Commit(
                     id,
                     mine,
-                    sealing.gather(deadline),
+                    writes.nodeWaits().during(id, () -> sealing.gather(deadline)),
                     fingerprint,
                     leftOut(),
                     finalRows == null ? 0 : finalRows.leftOutOfSeals())),

@@ -49,6 +49,7 @@ public final class Writes {
   private static final Duration HELD_STILL = Duration.ofSeconds(1);
 
   private final Peers peers;
+  private final NodeWaits nodeWaits = new NodeWaits();
   private final WirePace pace;
   private final SendBudget couriers;
   private final OwnedWrites leases;
@@ -337,5 +338,9 @@ public final class Writes {
 
   OwnedWrites leases() {
     return leases;
+  }
+
+  public NodeWaits nodeWaits() {
+    return nodeWaits;
   }
 }

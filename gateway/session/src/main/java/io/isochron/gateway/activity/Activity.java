@@ -48,6 +48,7 @@ public final class Activity {
   private final Instant connectedAt;
   private String query = "";
   private boolean active;
+  private volatile @Nullable StoppedFeed feed;
   private long queryNanos;
   private long changedNanos;
 
@@ -64,6 +65,25 @@ public final class Activity {
     queryNanos = clock.nanoTime();
     changedNanos = queryNanos;
     active = true;
+  }
+
+  public boolean isActive() {
+    return active;
+  }
+
+  /** The client says what keeps it from loading a table; or, with no words, that nothing does. */
+  public void reportFeed(int table, String trouble) {
+    StoppedFeed before = feed;
+    Instant since = before != null && before.table() == table ? before.since() : clock.now();
+    String words =
+        trouble
+            .substring(0, Math.min(trouble.length(), MOST_CHARACTERS))
+            .replaceAll("\\p{Cc}", " ");
+    feed = trouble.isEmpty() ? null : new StoppedFeed(table, words, since);
+  }
+
+  @Nullable StoppedFeed feed() {
+    return feed;
   }
 
   public String query() {

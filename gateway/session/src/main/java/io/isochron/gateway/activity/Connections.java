@@ -5,6 +5,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ClientSessions;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Rights;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -44,6 +45,14 @@ public final class Connections {
   private static final Method<Interrupt, Interrupted> INTERRUPT =
       Method.of("interrupt-session", Lane.CONTROL, Interrupt.class, Interrupted.class);
 
+  private static final Duration GLANCE = Duration.ofMillis(500);
+  private static final Method<Done, Work> WORK =
+      Method.of("work", Lane.CONTROL, Done.class, Work.class);
+
+  /** What some gateways' sessions are doing for writes, and what they say of their feeds. */
+  @Since(5)
+  public record Work(List<WriteWork> writes, List<StoppedFeed> feeds) {}
+
   /** Those of one gateway. */
   public record Reports(List<Activity.Report> sessions) {}
 
@@ -74,6 +83,7 @@ public final class Connections {
   /** Begins to answer the other gateways. */
   public void start() {
     network.serve(REPORTS, _ -> peers.scheduler().spawn(this::reports));
+    network.serve(WORK, _ -> peers.scheduler().spawn(this::work));
     network.serve(INTERRUPT, request -> CompletableFuture.completedFuture(interruptOwn(request)));
   }
 
@@ -131,6 +141,30 @@ public final class Connections {
           }
         });
     return all;
+  }
+
+  private Work work() {
+    List<SessionState> sessions = byPid.values().stream().map(Connected::session).toList();
+    return new Work(
+        sessions.stream().flatMap(it -> Stream.ofNullable(it.work())).toList(),
+        sessions.stream().flatMap(it -> Stream.ofNullable(it.activity().feed())).toList());
+  }
+
+  /** That of the gateways that answer at once. Blocks. */
+  public Work workOfAllGateways(CatalogState state) {
+    Work none = new Work(List.of(), List.of());
+    List<Work> all =
+        state.nodes().values().stream()
+            .filter(
+                node -> state.formatVersion() >= 5 && node.role().equals(Node.GATEWAY) && node.up())
+            .map(node -> peers.call(node, WORK, Done.DONE, GLANCE).exceptionally(_ -> none))
+            .toList()
+            .stream()
+            .map(Futures::join)
+            .toList();
+    return new Work(
+        all.stream().flatMap(it -> it.writes.stream()).toList(),
+        all.stream().flatMap(it -> it.feeds.stream()).toList());
   }
 
   /** Interrupts a session of any gateway for a user. Returns whether there was one. Blocks. */

@@ -361,6 +361,9 @@ public final class Alterations {
     boolean setsNewerBy = named.remove(NewerByOption.NAME);
     boolean anyPolicy = named.removeAll(HistoryStatements.POLICIES);
     List<Command.Definition> commands = new ArrayList<>();
+    if (named.removeAll(List.of(ExpectEveryOption.NAME))) {
+      commands.add(ExpectEveryOption.set(table, set.get(ExpectEveryOption.NAME)));
+    }
     if (named.removeAll(List.of(ReadLeaseOption.NAME))) {
       commands.add(ReadLeaseOption.set(table, set.get(ReadLeaseOption.NAME)));
     }

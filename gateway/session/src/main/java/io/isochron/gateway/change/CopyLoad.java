@@ -219,6 +219,7 @@ public final class CopyLoad {
   private long load(CopyInput input) {
     try (buffers) {
       session.cancellation().onCancel(input::abort);
+      session.transaction().progress().reads(() -> turns.get() % 2 == 0 && !isWhole);
       Writes writes = session.cluster().writes();
       if (writes.isAcrossMachines()) {
         input.paceBy(writes::received);

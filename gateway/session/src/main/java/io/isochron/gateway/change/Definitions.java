@@ -95,6 +95,11 @@ public final class Definitions {
       return new Result.Completed(tag);
     }
     HeldTable held = new HeldTable(session, name);
+    if (statement.options().containsKey(ExpectEveryOption.NAME)) {
+      submit(
+          session,
+          ExpectEveryOption.set(held.table(), statement.options().get(ExpectEveryOption.NAME)));
+    }
     String lease = statement.options().get(ReadLeaseOption.NAME);
     if (lease != null) {
       submit(session, ReadLeaseOption.set(held.table(), lease));
@@ -258,13 +263,14 @@ public final class Definitions {
           && !option.equals(SHARDS_OPTION)
           && !option.equals(SHARD_BY_OPTION)
           && !option.equals(NewerByOption.NAME)
+          && !option.equals(ExpectEveryOption.NAME)
           && !option.equals(FILLFACTOR_OPTION)
           && !option.equals(ReadLeaseOption.NAME)
           && !HistoryStatements.POLICIES.contains(option)) {
         throw SqlState.INVALID_PARAMETER.error(
             "unrecognized parameter \""
                 + option
-                + "\"; a table takes \"engines\", \"shards\", \"shard_by\", \"newer_by\", \"read_lease\", \"hot_history\", \"retain_history\" and \"keep_between_tags\"");
+                + "\"; a table takes \"engines\", \"shards\", \"shard_by\", \"newer_by\", \"expect_every\", \"read_lease\", \"hot_history\", \"retain_history\" and \"keep_between_tags\"");
       }
     }
   }

@@ -34,6 +34,7 @@ import io.isochron.gateway.read.TableAccess;
 import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.Overlay;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.WriteProgress;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.statement.TableName;
@@ -83,6 +84,7 @@ final class TableWriter {
 
   private long rows;
   private final Violations violations;
+  private final WriteProgress progress;
 
   /** Null unless the table has constraints, or others refer to it. */
   private @Nullable RowWatch watch;
@@ -142,6 +144,8 @@ final class TableWriter {
     rowMemory = session.memory().hold("the rows that a statement replaces");
     keys = new KeySet(session);
     violations = Violations.of(session, locked.state());
+    progress = session.transaction().progress();
+    progress.begins(this::rows);
     if (locked.state().checksRowsOf(table)) {
       // A shared write's rows are gathered as it commits.
       watch = new RowWatch(session, locked.state(), table, !overlay.isShared());
@@ -696,6 +700,7 @@ final class TableWriter {
   }
 
   private void letGo() {
+    progress.ends(overlay.isShared());
     keys.close();
     if (late != null) {
       late.close();

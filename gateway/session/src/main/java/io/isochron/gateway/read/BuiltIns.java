@@ -34,7 +34,17 @@ final class BuiltIns {
 
   /** How many columns those had in format 1 that have gained some since. */
   private static final Map<String, Integer> WIDTHS_IN_FORMAT_1 =
-      Map.of("sys.deltas", 8, "sys.recent_deltas", 8, "sys.tables", 12, "sys.nodes", 6);
+      Map.of(
+          "sys.deltas",
+          8,
+          "sys.recent_deltas",
+          8,
+          "sys.tables",
+          12,
+          "sys.nodes",
+          6,
+          "sys.writes",
+          7);
 
   private BuiltIns() {}
 

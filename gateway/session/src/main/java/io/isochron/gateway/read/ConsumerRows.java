@@ -14,10 +14,14 @@ final class ConsumerRows {
   private ConsumerRows() {}
 
   /** A user sees their own consumers, and those of the tables that they see. */
-  static Stream<List<@Nullable Object>> of(CatalogState state, Rights rights) {
+  static Stream<NamedConsumer> seenBy(CatalogState state, Rights rights) {
     return state.consumers().values().stream()
         .filter(
-            it -> rights.owns(it) || !it.isOfCluster() && !seenTables(state, rights, it).isEmpty())
+            it -> rights.owns(it) || !it.isOfCluster() && !seenTables(state, rights, it).isEmpty());
+  }
+
+  static Stream<List<@Nullable Object>> of(CatalogState state, Rights rights) {
+    return seenBy(state, rights)
         .map(
             it ->
                 Cells.row(

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One run of one statement, as the executor sees it. */
@@ -133,7 +134,15 @@ public class Run extends SessionContext {
   public RowCursor systemView(String name, Map<Integer, Vector> wanted) {
     return CatalogTable.find(name)
         .map(table -> table.rows(calls, settings))
-        .orElseGet(() -> SysView.find(name).orElseThrow().rows(session, snapshot, wanted));
+        .orElseGet(
+            () -> SysView.find(name).orElseThrow().rows(session, snapshot, wanted, Set.of()));
+  }
+
+  @Override
+  public RowCursor systemView(String name, Map<Integer, Vector> wanted, Set<Integer> unread) {
+    SysView view =
+        unread.isEmpty() || !name.startsWith("sys.") ? null : SysView.find(name).orElse(null);
+    return view == null ? systemView(name, wanted) : view.rows(session, snapshot, wanted, unread);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.isochron.gateway.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
@@ -118,6 +119,8 @@ final class SessionCalls {
       case AWAIT_DELTA_AFTER -> awaitDeltaAfter(number(in, 0, row), settings);
       case TABLE_ORIGIN -> origin(requireNonNull(text(in, 0, row)));
       case RESUME_WRITE -> session.transaction().takeOver(number(in, 0, row), settings);
+      case REPORT_FEED ->
+          reportFeed(requireNonNull(text(in, 0, row)), requireNonNullElse(text(in, 1, row), ""));
       case CANCEL_WRITE -> cancelWrite(number(in, 0, row), settings);
       case VERSION -> "PostgreSQL " + settings.get(Setting.SERVER_VERSION) + " (Isochron)";
       case CURRENT_SETTING -> {
@@ -245,12 +248,24 @@ final class SessionCalls {
     }
   }
 
+  private boolean reportFeed(String name, String trouble) {
+    Table table = ReadRules.latest(snapshot.state(), session.searchPath(), tableName(name));
+    snapshot.rights().requireAnyChange(table.id());
+    session.activity().reportFeed(table.id(), trouble);
+    return !trouble.isEmpty();
+  }
+
+  private static TableName tableName(String text) {
+    Tokens tokens = new Tokens(new Lexer(text, 0));
+    TableName written = Statements.tableName(tokens);
+    tokens.expect(Token.Kind.END);
+    return written;
+  }
+
   private String origin(String name) {
     long latest = snapshot.committed().lastDelta();
     CatalogState state = snapshot.state();
-    Tokens tokens = new Tokens(new Lexer(name, 0));
-    TableName written = Statements.tableName(tokens);
-    tokens.expect(Token.Kind.END);
+    TableName written = tableName(name);
     Long delta = session.settings().delta();
     Table table =
         delta == null

@@ -30,6 +30,7 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.activity.WriteWork;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.SettingValues;
@@ -46,8 +47,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -88,16 +91,19 @@ enum SysView {
       TEXT,
       TEXT),
   WRITES(
-      "write_id label user_name tables opened_at gateway streams",
+      "write_id label user_name tables opened_at gateway streams row_count phase waiting_on",
       BIGINT,
       TEXT,
       TEXT,
       TEXT,
       TIMESTAMPTZ,
       TEXT,
-      INTEGER),
+      INTEGER,
+      BIGINT,
+      TEXT,
+      TEXT),
   TABLES(
-      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files shard_by created_delta cold_periods keep_between_tags shards read_lease newer_by",
+      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files shard_by created_delta cold_periods keep_between_tags shards read_lease newer_by expect_every row_count hot_bytes",
       TEXT,
       TEXT,
       BIGINT,
@@ -116,7 +122,10 @@ enum SysView {
       BOOLEAN,
       INTEGER,
       TEXT,
-      TEXT),
+      TEXT,
+      TEXT,
+      BIGINT,
+      BIGINT),
   COLD_FILES(
       "table_name table_id file shard after_delta through_delta row_count bytes damaged",
       TEXT,
@@ -187,6 +196,7 @@ enum SysView {
       TIMESTAMPTZ,
       DataType.DOUBLE,
       TEXT),
+  TROUBLES("kind subject trouble since", TEXT, TEXT, TEXT, TIMESTAMPTZ),
   VERSION("version release_version upgrade detail", INTEGER, INTEGER, TEXT, TEXT),
   FAILURE_DOMAINS(
       "kind name nodes bytes could_lose could_heal trouble",
@@ -246,11 +256,15 @@ enum SysView {
   }
 
   /** May leave out rows that differ from the wanted values, which are given by column. */
-  RowCursor rows(SessionState session, Snapshot snapshot, Map<Integer, Vector> wanted) {
+  RowCursor rows(
+      SessionState session, Snapshot snapshot, Map<Integer, Vector> wanted, Set<Integer> unread) {
+    Predicate<String> isRead =
+        name -> !unread.contains(columns.stream().map(ResultColumn::name).toList().indexOf(name));
     CatalogState state =
         switch (this) {
           case TABLES, COLD_FILES, TAGS, RECEIPTS, USERS, GRANTS -> snapshot.state();
           case WRITES,
+              TROUBLES,
               CONSUMERS,
               REPLICATION,
               VERSION,
@@ -284,17 +298,41 @@ enum SysView {
               state.audit().lastEvent(),
               after -> cluster.catalog().events(after, cluster.deadline(session.settings())),
               new AuditRows(state, rights)::of);
-      case WRITES ->
-          cursor(
-              state.writes().values().stream()
-                  .filter(rights::sees)
-                  .map(write -> row(write, state)));
-      case TABLES ->
-          cursor(
-              tables
-                  .filter(SysView::isLiving)
-                  .map(it -> LogicalTable.of(state, it))
-                  .map(SysView::row));
+      case WRITES -> {
+        // Only these columns wait for other gateways.
+        List<WriteWork> work =
+            Stream.of("row_count", "phase", "waiting_on").anyMatch(isRead)
+                ? cluster.connections().workOfAllGateways(state).writes()
+                : List.of();
+        yield cursor(
+            state.writes().values().stream()
+                .filter(rights::sees)
+                .map(write -> row(write, state, WriteStanding.of(write, work, state, rights))));
+      }
+      case TROUBLES -> cursor(new TroubleRows(session, state, rights).all());
+      case TABLES -> {
+        List<Table> living =
+            tables
+                .filter(SysView::isLiving)
+                .filter(
+                    it ->
+                        !(wanted.get(0) instanceof BytesVector name)
+                            || it.name().equals(new String(name.get(0), UTF_8)))
+                .toList();
+        TableSizes sizes = new TableSizes(session, snapshot.committed());
+        Map<Integer, Long> counts =
+            isRead.test("row_count") ? sizes.rowsOf(living, rights) : Map.of();
+        boolean weighs = isRead.test("hot_bytes");
+        yield cursor(
+            living.stream()
+                .map(it -> LogicalTable.of(state, it))
+                .map(
+                    it ->
+                        row(
+                            it,
+                            counts.get(it.latest().id()),
+                            weighs ? sizes.hotBytesOf(it) : null)));
+      }
       case COLD_FILES ->
           new ColdFileRows(
               columns,
@@ -435,7 +473,8 @@ enum SysView {
     return table.droppedAt() == 0;
   }
 
-  private static List<@Nullable Object> row(OpenWrite write, CatalogState state) {
+  private static List<@Nullable Object> row(
+      OpenWrite write, CatalogState state, WriteStanding standing) {
     return Cells.row(
         write.id(),
         write.label(),
@@ -443,7 +482,10 @@ enum SysView {
         names(write.tables(), state),
         write.openedAt(),
         write.gateway().node(),
-        write.streams().size());
+        write.streams().size(),
+        standing.rows(),
+        standing.phase(),
+        standing.waitingOn());
   }
 
   private static List<@Nullable Object> row(Tag tag, CatalogState state, Rights rights) {
@@ -465,7 +507,9 @@ enum SysView {
         .collect(Collectors.joining(","));
   }
 
-  private static List<@Nullable Object> row(LogicalTable whole) {
+  private static List<@Nullable Object> row(
+      LogicalTable whole, @Nullable Long rows, @Nullable Long hotBytes) {
+    Duration expected = whole.latest().options().expectEvery();
     Table table = whole.latest();
     TableHistory history = table.history();
     Duration lease = table.options().readLease();
@@ -490,7 +534,10 @@ enum SysView {
         lease == null ? null : SettingValues.span(lease.toMillis() + "ms"),
         table.schema().newerBy() == 0
             ? null
-            : table.schema().column(table.schema().newerBy()).name());
+            : table.schema().column(table.schema().newerBy()).name(),
+        expected == null ? null : TroubleRows.words(expected),
+        rows,
+        hotBytes);
   }
 
   private static long total(LogicalTable table, ToLongFunction<TableHistory> measure) {

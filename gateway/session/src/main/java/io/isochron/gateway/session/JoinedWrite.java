@@ -50,6 +50,12 @@ final class JoinedWrite {
     return id != null;
   }
 
+  /** Any thread may call it. */
+  long idOrZero() {
+    Long known = id;
+    return known == null ? 0 : known;
+  }
+
   long id() {
     return requireNonNull(id);
   }

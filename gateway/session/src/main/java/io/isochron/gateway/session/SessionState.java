@@ -16,6 +16,7 @@ import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget.Account;
 import io.isochron.gateway.activity.Activity;
+import io.isochron.gateway.activity.WriteWork;
 import io.isochron.gateway.locks.SessionLocks;
 import io.isochron.gateway.read.SearchPath;
 import io.isochron.gateway.settings.SessionSettings;
@@ -52,6 +53,10 @@ public final class SessionState {
   private final Watchdog watchdog;
   private final ReadFloor readFloor;
   private @Nullable Transaction transaction;
+
+  /** One that has ended for its statements, and whose write is being committed. */
+  private @Nullable Transaction committing;
+
   private @Nullable Long lastReadDelta;
   private @Nullable Long lastCommitDelta;
 
@@ -197,6 +202,13 @@ public final class SessionState {
   /** Any thread may call it. */
   public Activity.Report report() {
     return activity.report(this, transaction, client);
+  }
+
+  /** What it is doing for an open write, if anything. Any thread may call it. */
+  public @Nullable WriteWork work() {
+    Transaction ending = committing;
+    Transaction open = ending == null ? transaction : ending;
+    return open == null ? null : open.work(ending != null || activity.isActive());
   }
 
   /** Those declared WITH HOLD. */
@@ -552,9 +564,20 @@ public final class SessionState {
   }
 
   private void commitWrite(Transaction ending) {
+    committing = ending;
+    try {
+      checkAndCommit(ending);
+    } finally {
+      committing = null;
+    }
+  }
+
+  private void checkAndCommit(Transaction ending) {
     if (ending.mayHaveUnchecked() || ending.ownsWrite() && temporary.actsOnCommit()) {
+      ending.progress().enter(WriteWork.Phase.CHECKING);
       runLastChecks(ending);
     }
+    ending.progress().enter(WriteWork.Phase.COMMITTING);
     if (advisoryLocks.holdsAny()) {
       // The entry that takes the locks away also ends the write, provided that it is open by then.
       try {

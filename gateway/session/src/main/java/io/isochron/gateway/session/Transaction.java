@@ -26,6 +26,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget.Account;
+import io.isochron.gateway.activity.WriteWork;
 import io.isochron.gateway.settings.SessionSettings;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
@@ -118,6 +119,7 @@ public final class Transaction {
   private @Nullable Savepoints savepoints;
 
   private JoinedWrite joined;
+  private final WriteProgress progress = new WriteProgress();
 
   /** The texts of the changes whose runs have turned out not to go together. */
   private Set<String> singly = Set.of();
@@ -476,8 +478,10 @@ public final class Transaction {
     }
     if (!isPrepared) {
       requireSameRole();
+      progress.enter(WriteWork.Phase.CHECKING);
       lastChecks.run();
       isPrepared = true;
+      progress.enter(WriteWork.Phase.PREPARED);
     }
     return finalRows().changes();
   }
@@ -684,6 +688,19 @@ public final class Transaction {
     return own == null ? 0 : own.id();
   }
 
+  public WriteProgress progress() {
+    return progress;
+  }
+
+  /** Null unless it works on an open write. Any thread may call it. */
+  @Nullable WriteWork work(boolean isActive) {
+    long own = writeId();
+    long id = own == 0 ? joined.idOrZero() : own;
+    return id == 0
+        ? null
+        : progress.report(id, isActive, cluster.writes().nodeWaits().concern(id), awaited);
+  }
+
   /** The tables that it is asking for. Any thread may call it. */
   public List<Integer> awaited() {
     return awaited;
@@ -797,6 +814,7 @@ public final class Transaction {
     overlay().share();
     Write shared = claim(List.of(), true, settings);
     lastShared = shared;
+    progress.share();
     if (shared.basis() == null) {
       shared.setBasis(
           new WriteBasis(

@@ -11,6 +11,7 @@ import io.isochron.executor.rows.Rows;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One run of one statement. Called only by the thread that reads the result, except for {@link
@@ -34,6 +35,11 @@ public interface QueryContext {
    */
   default RowCursor systemView(String name, Map<Integer, Vector> wanted) {
     return systemView(name);
+  }
+
+  /** The same, but it may leave the columns NULL that nothing reads. */
+  default RowCursor systemView(String name, Map<Integer, Vector> wanted, Set<Integer> unread) {
+    return systemView(name, wanted);
   }
 
   /** Answers an {@code Expr.SessionCall} with one value of its type for each row of arguments. */

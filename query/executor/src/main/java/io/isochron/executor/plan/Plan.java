@@ -1,8 +1,10 @@
 package io.isochron.executor.plan;
 
+import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,13 @@ public sealed interface Plan {
   }
 
   /** The rows of a view that the gateway makes, such as {@code sys.deltas}, with every column. */
-  record SystemView(String name, List<DataType> types) implements Plan {}
+  record SystemView(String name, List<DataType> types, @Since(5) Set<Integer> unread)
+      implements Plan {
+    /** One of which every column may be read. */
+    public SystemView(String name, List<DataType> types) {
+      this(name, types, Set.of());
+    }
+  }
 
   /** Given rows. A SELECT without FROM reads one row of no columns. */
   record Values(List<DataType> types, List<List<Expr>> rows) implements Plan {

@@ -114,7 +114,7 @@ public final class RunLifting {
     return switch (plan) {
       case Plan.Values values when values.rows().size() == 1 ->
           project(given(ManyRuns.GIVEN, List.of()), 0, values.rows().getFirst());
-      case Plan.SystemView(String name, List<DataType> types)
+      case Plan.SystemView(String name, List<DataType> types, _)
           when name.equals(Planned.Change.WRITTEN) || name.equals(Planned.Arbiters.MET) ->
           given(name, types);
       case Plan.Project(Plan input, List<Expr> columns) ->

@@ -18,7 +18,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -198,6 +200,14 @@ final class Lowering {
           new Lowered(
               new Plan.Series(nothing.read(start), nothing.read(stop), nothing.read(step)),
               leaf.columns());
+      case Plan.SystemView(String name, List<DataType> types, _) -> {
+        Set<Integer> unread =
+            IntStream.range(0, types.size())
+                .filter(it -> !needed.get(leaf.columns().get(it).index()))
+                .boxed()
+                .collect(Collectors.toUnmodifiableSet());
+        yield new Lowered(new Plan.SystemView(name, types, unread), leaf.columns());
+      }
       default -> new Lowered(leaf.plan(), leaf.columns());
     };
   }

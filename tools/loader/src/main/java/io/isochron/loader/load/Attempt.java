@@ -60,7 +60,7 @@ final class Attempt implements AutoCloseable {
     this.senders = senders;
     this.notes = notes;
     this.connections = connections;
-    readers = connections.anotherWatchful();
+    readers = connections.anotherImpatient();
     this.turn = turn;
     this.load = load;
     this.portions = portions;

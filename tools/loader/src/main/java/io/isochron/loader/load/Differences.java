@@ -3,10 +3,12 @@ package io.isochron.loader.load;
 import static io.isochron.core.error.Invariants.invariant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.isochron.client.Gateways;
 import io.isochron.client.Sql;
 import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.ServerError;
 import io.isochron.client.wire.ShardShare;
+import io.isochron.client.wire.WireConnection;
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.client.wire.WorkerGroup;
 import io.isochron.core.batch.Vector;
@@ -20,11 +22,13 @@ import io.isochron.loader.input.StoredPiece;
 import io.isochron.loader.input.TableColumns;
 import io.isochron.pgvalues.CopyOptions;
 import io.isochron.pgvalues.CopyWriter;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -95,19 +99,37 @@ final class Differences {
     return digests;
   }
 
+  /** The table cannot change, so the rows that a lost gateway had given only come again. */
   private void readTable(ShardShare shards, int turn) throws SQLException {
+    List<WireConnection> lost = new ArrayList<>();
+    while (true) {
+      WireConnection connection = connections.openAvoiding(lost, turn, Duration.ZERO);
+      try {
+        readTable(shards, connection);
+        return;
+      } catch (SQLException e) {
+        lost.add(connection);
+        if (!Gateways.isGatewayTrouble(e)
+            || connections.isClosed()
+            || lost.size() == connections.gatewayCount()) {
+          throw e;
+        }
+        connections.blame(connection);
+      }
+    }
+  }
+
+  private void readTable(ShardShare shards, WireConnection connection) throws SQLException {
     Buckets.Writer writer = buckets.new Writer();
-    connections
-        .open(turn, Duration.ZERO)
-        .copyOut(
-            "SET TimeZone = 'UTC'; " + shards.copy(table.table(), Sql.identifiers(names), "text"),
-            line ->
-                add(
-                    writer,
-                    Comparison.TABLE,
-                    line.array(),
-                    line.arrayOffset() + line.position(),
-                    line.remaining()));
+    connection.copyOut(
+        "SET TimeZone = 'UTC'; " + shards.copy(table.table(), Sql.identifiers(names), "text"),
+        line ->
+            add(
+                writer,
+                Comparison.TABLE,
+                line.array(),
+                line.arrayOffset() + line.position(),
+                line.remaining()));
     writer.finish();
   }
 

@@ -117,6 +117,12 @@ final class Parts<C> {
     return !isDone[one.part] && !isCalledFor[one.part] && triesAt(one.part).isEmpty();
   }
 
+  /** The try that was called for cannot begin. Returns whether the part does without it. */
+  synchronized boolean forgo(int part) {
+    isCalledFor[part] = false;
+    return isDone[part] || !triesAt(part).isEmpty();
+  }
+
   synchronized boolean isDone(int part) {
     return isDone[part];
   }

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class Streams {
   private static final int MOST_TRIES = 3;
   private static final Duration LOOK = Duration.ofMillis(25);
   private static final int LOOKS_FOR_CAUSE = 80;
+  private static final Duration AFTER_VAIN_LOGIN = Duration.ofMillis(250);
 
   /**
    * What to send.
@@ -171,14 +173,26 @@ final class Streams {
         () -> {
           Sender sender;
           try {
-            sender = new Sender(own, slow);
-          } catch (SQLException nowhereElse) {
-            sender = new Sender(own, List.of());
+            sender = senderAvoiding(slow, own);
+          } catch (SQLException e) {
+            LockSupport.parkNanos(AFTER_VAIN_LOGIN.toNanos());
+            if (given.parts.forgo(part)) {
+              return; // The slow try may yet finish, or be repeated later.
+            }
+            throw e;
           }
           if (sender.deliver(given, part, true)) {
             sender.deliverRest(given);
           }
         });
+  }
+
+  private Sender senderAvoiding(List<WireConnection> slow, int turn) throws SQLException {
+    try {
+      return new Sender(turn, slow);
+    } catch (SQLException nowhereElse) {
+      return new Sender(turn, List.of());
+    }
   }
 
   void abandon() {

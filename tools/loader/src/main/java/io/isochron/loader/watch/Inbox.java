@@ -74,6 +74,14 @@ final class Inbox {
         .map(this::errorOf);
   }
 
+  /** The error of some bad delivery that has yet to be dealt with. */
+  Optional<Path> firstError() throws IOException {
+    return entries(failed).stream()
+        .filter(it -> it.name().endsWith(ERROR))
+        .min(Delivery.BY_NAME)
+        .map(Delivery::path);
+  }
+
   Path errorOf(String name) {
     return failed.resolve(stem(name) + ERROR);
   }

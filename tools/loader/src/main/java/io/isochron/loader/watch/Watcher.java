@@ -103,8 +103,11 @@ public final class Watcher {
         var _ = intake.state();
       }
       notes.accept("watching " + folder);
-      while (isRunning() && lock.isValid()) {
-        step(intake);
+      try (Alarm alarm =
+          new Alarm(settings, Sql.table(Sql.tableName(options.table())), folder, this::tellOnce)) {
+        while (isRunning() && lock.isValid()) {
+          step(intake, alarm);
+        }
       }
     }
   }
@@ -128,9 +131,17 @@ public final class Watcher {
     }
   }
 
-  private void step(Intake intake) {
+  private void step(Intake intake, Alarm alarm) {
     try {
-      switch (intake.step()) {
+      Intake.Outcome outcome = intake.step();
+      switch (outcome) {
+        case Intake.Unproven(Path path, Path marker) ->
+            alarm.waits(path + " may be half written, and waits for " + marker);
+        case Intake.Delayed(String name, String problem) ->
+            alarm.waits(name + " waits: " + problem);
+        default -> alarm.goesOn();
+      }
+      switch (outcome) {
         case Intake.Idle _ -> sleep(POLL);
         case Intake.Saved(String name, long delta) -> {
           results.accept("delta " + delta + " " + name);
@@ -155,8 +166,10 @@ public final class Watcher {
         case Intake.Delayed(String name, String problem) -> retryAfter(name + " waits: " + problem);
       }
     } catch (IOException | UncheckedIOException e) {
+      alarm.waits("cannot use " + folder + ": " + e);
       retryAfter("cannot use " + folder + ": " + e);
     } catch (IsochronException e) {
+      alarm.waits(e.getMessage());
       retryAfter(e.getMessage());
     }
   }
