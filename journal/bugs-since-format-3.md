@@ -336,3 +336,4 @@ The other 59, mostly of feeds, standbys and real servers, last ran on earlier co
 - [is_superuser ignored SET ROLE](bugs/is-superuser-ignores-role.md)
 - [nextval ran too often or too seldom in four places](bugs/draws-differ-in-four-places.md)
 - [sys.tables began at the last rebuild](bugs/sys-tables-forgets-history-before-rebuild.md)
+- [await_applied passed over a copy that was never built](bugs/await-applied-passes-over-a-copy.md)

@@ -50,6 +50,7 @@ public final class Placement {
   private final Set<String> shunned;
   private final Borrowing borrowing;
   private final Map<String, List<Node>> usable;
+  private final Map<String, List<Node>> byMachine;
 
   /** A leaving node gets no copy. */
   public Placement(Map<String, Node> nodes, FailureDomains domains) {
@@ -81,6 +82,7 @@ public final class Placement {
             .filter(this::isUsable)
             .sorted(Comparator.comparing(Node::name))
             .collect(Collectors.groupingBy(Node::role));
+    byMachine = nodes.values().stream().collect(Collectors.groupingBy(Node::machine));
   }
 
   public boolean isUsable(Node node) {
@@ -98,6 +100,10 @@ public final class Placement {
 
   public List<Node> nodes(List<String> names) {
     return names.stream().map(name -> requireNonNull(nodes.get(name))).toList();
+  }
+
+  boolean keepsSafe(List<Node> holders) {
+    return domains.keepSafe(holders);
   }
 
   /** The present holders that would stay if no other node could be had. */
@@ -150,6 +156,7 @@ public final class Placement {
       boolean hasItsShare,
       boolean addsNoMachine,
       int copies,
+      int copiesOnMachine,
       long bytes) {
     static final Comparator<Candidate> BEST_FIRST =
         Comparator.comparing(Candidate::separation, Comparator.reverseOrder())
@@ -157,6 +164,7 @@ public final class Placement {
             .thenComparing(Candidate::hasItsShare)
             .thenComparing(Candidate::addsNoMachine)
             .thenComparingInt(Candidate::copies)
+            .thenComparingInt(Candidate::copiesOnMachine)
             .thenComparingLong(Candidate::bytes);
   }
 
@@ -312,10 +320,18 @@ public final class Placement {
                     latestFirst.isEmpty() && held >= fairShare(node, table),
                     !node.durable() || machines.contains(node.machine()),
                     held,
+                    // New copies of several engines would else be built on the same few machines.
+                    latestFirst.isEmpty() ? 0 : copiesOnMachine(node, table, loads),
                     loads.bytes(node));
               })
           .min(Candidate.BEST_FIRST)
           .map(Candidate::node);
+    }
+
+    private int copiesOnMachine(Node node, Table table, Loads loads) {
+      return byMachine.getOrDefault(node.machine(), List.of()).stream()
+          .mapToInt(it -> loads.copies(it, table.id()))
+          .sum();
     }
 
     private int fairShare(Node node, Table table) {

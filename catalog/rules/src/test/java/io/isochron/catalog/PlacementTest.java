@@ -66,6 +66,39 @@ class PlacementTest {
   }
 
   @Test
+  void aLostMachinesCopiesComeFromManyMachinesAndGoToMany() {
+    Map<String, Node> nodes = nodes(32, nth -> "m" + nth % 32);
+    Placement placement = new Placement(nodes, FailureDomains.ZONES);
+    Table table = table(ENGINES);
+    Loads loads = new Loads(Loads.Weights.EQUAL);
+    List<List<String>> dealt =
+        table.shards().stream().map(_ -> placement.wanted(table, List.of(), loads)).toList();
+
+    List<List<String>> mixed = Partners.mixed(placement, table, dealt);
+
+    assertThat(mixed.stream().flatMap(List::stream).sorted())
+        .containsExactlyElementsOf(dealt.stream().flatMap(List::stream).sorted().toList());
+    assertThat(mixed).allMatch(it -> Separation.allMachines(placement.nodes(it)) == 4);
+    for (int number = 0; number < 32; number++) {
+      String machine = "m" + number;
+      Set<String> lost =
+          nodes.keySet().stream()
+              .filter(it -> nodes.get(it).machine().equals(machine))
+              .collect(Collectors.toSet());
+      List<List<String>> hit =
+          mixed.stream().filter(it -> !Collections.disjoint(it, lost)).toList();
+      Placement without = new Placement(nodes, FailureDomains.ZONES, lost, lost);
+      Loads healing = loads.draft();
+      Stream<String> receivers =
+          hit.stream().map(it -> without.wanted(table, it, healing).getLast());
+
+      assertThat(hit.stream().flatMap(List::stream).map(it -> nodes.get(it).machine()).distinct())
+          .hasSizeGreaterThan(12);
+      assertThat(receivers.map(it -> nodes.get(it).machine())).hasSize(8).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
   void aCopyThatIsNotDurableCountsAsNoMachine() {
     Map<String, Node> nodes = nodes(4, nth -> "m" + nth);
     nodes.replaceAll((_, node) -> node.withDurability(!node.role().equals("memory")));

@@ -9,6 +9,7 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.core.schema.IndexKey;
 import io.isochron.core.schema.Schema;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -202,6 +203,29 @@ public interface Copy extends AutoCloseable {
 
   /** Raises the history floor. The space comes back through {@link #maintain} and a checkpoint. */
   void dropHistory(long floor);
+
+  /**
+   * Lowers the history floor, if the engine {@linkplain Engine#addsHistory can}. Any other call but
+   * {@link #dropHistory} may overlap this one. It is durable with the next checkpoint.
+   *
+   * @param ended every version that ended after the new floor and by the present one, ordered by
+   *     key and then by SYS_FROM
+   * @param asUpkeep runs the last step, in which they take effect, as an upkeep call
+   */
+  default void addHistory(long floor, BatchCursor ended, Consumer<Runnable> asUpkeep) {
+    throw new UnsupportedOperationException("this engine adds no history");
+  }
+
+  /** About so many versions are stored together, from a key on. */
+  record Extent(byte[] firstKey, long versions) {}
+
+  /**
+   * Where among the keys its versions lie, in any order, as far as that is known without reading.
+   * By this, a copy is cut into ranges that are read side by side.
+   */
+  default List<Extent> extents() {
+    return List.of();
+  }
 
   /** Reads back everything that is stored, and checks it against its checksums. */
   void verify();

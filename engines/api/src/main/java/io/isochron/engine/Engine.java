@@ -38,6 +38,11 @@ public interface Engine extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** Whether its copies have {@link Copy#addHistory}. */
+  default boolean addsHistory() {
+    return false;
+  }
+
   /** How many copies may apply small changes at once, if each such apply is slow; else 0. */
   default int smallAppliesAtOnce() {
     return 0;

@@ -36,6 +36,7 @@ import io.isochron.host.follow.FollowedLog;
 import io.isochron.host.read.FillServer;
 import io.isochron.host.read.LookupServer;
 import io.isochron.host.read.ScanServer;
+import io.isochron.host.read.ScrubDigest;
 import io.isochron.host.stage.SettleServer;
 import io.isochron.host.stage.SharedKeys;
 import io.isochron.host.stage.SmallStages;
@@ -135,6 +136,7 @@ public final class Host {
             deletions,
             new ApplyRounds(scheduler, engine.smallAppliesAtOnce(), engine.gathering()),
             exports::confirmLate,
+            ScrubDigest::of,
             settings.checkpointDelay());
     ColdReader coldReader = new ColdReader(coldStore, memory.part(settings.memoryBytes() / 8));
     ColdHistory cold = new ColdHistory(catalog, coldReader);

@@ -172,7 +172,9 @@ public final class HealthCalls {
     REBUILDING,
     /** Damaged, or in disagreement with the other copies. */
     FENCED,
-    /** Serves the latest deltas, and has yet to fetch the history before them. */
+    /**
+     * Serves the latest deltas, and has yet to be compared with its kin and to fetch its history.
+     */
     @Since(5)
     LATEST_ONLY;
 

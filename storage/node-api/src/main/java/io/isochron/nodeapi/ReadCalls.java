@@ -54,6 +54,22 @@ public final class ReadCalls {
   public static final Method<Cursor, Done> CLOSE_SCAN =
       Method.of("close-scan", Lane.CONTROL, Cursor.class, Done.class);
 
+  /** From version 5 on. A copy that does not know where its versions lie refuses. */
+  public static final Method<OutlineOf, Outline> OUTLINE =
+      Method.of("outline", Lane.CONTROL, OutlineOf.class, Outline.class);
+
+  /** Asks how to cut a copy into ranges of about so many versions. */
+  @Since(5)
+  public record OutlineOf(CopyId copy, long versionsEach) {}
+
+  /**
+   * Roughly how many versions a copy stores, and where.
+   *
+   * @param cuts ascending keys, each of which begins a range
+   */
+  @Since(5)
+  public record Outline(long versions, List<byte[]> cuts) {}
+
   /** Asks for rows, of which the reply has no more than fit in {@code mostBytes}. */
   public record Lookup(CopyId copy, long delta, long needed, List<byte[]> keys, int mostBytes) {
     /** A lookup that allows this much gets at least one row. */

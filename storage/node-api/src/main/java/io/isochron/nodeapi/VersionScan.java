@@ -16,13 +16,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a shard's versions as they are stored, each exactly once, even if copies fail part-way. */
 public final class VersionScan implements BatchCursor {
-  private final PageCursor pages;
+  private final BatchCursor pages;
   private byte[] lastKey = Bytes.EMPTY;
   private long lastFrom;
 
   /** Reads the pages of {@link Program.Versions}. */
   public VersionScan(PageCursor pages) {
+    BatchCursor unpacked =
+        () -> {
+          Page page = pages.next();
+          return page == null ? null : unpack(page);
+        };
+    this.pages = unpacked.onClose(pages::close);
+  }
+
+  /** The same for pages that have been {@linkplain #unpack unpacked}. */
+  public VersionScan(BatchCursor pages) {
     this.pages = pages;
+  }
+
+  public static Batch unpack(Page page) {
+    return PackedBatch.wrap(new ByteSource(page.bytes())).unpack();
   }
 
   /** Starts a scan such as {@link Scan#history} makes. */
@@ -46,8 +60,7 @@ public final class VersionScan implements BatchCursor {
 
   @Override
   public @Nullable Batch next() {
-    for (Page page = pages.next(); page != null; page = pages.next()) {
-      Batch batch = PackedBatch.wrap(new ByteSource(page.bytes())).unpack();
+    for (Batch batch = pages.next(); batch != null; batch = pages.next()) {
       // Another copy carries on from the start of a key, so it may repeat some of its versions.
       LongVector from = batch.longs(ColumnIds.SYS_FROM);
       int first = batch.keys().lowerBound(lastKey);

@@ -57,8 +57,10 @@ class AwaitAppliedTest {
           scene.await(() -> !scene.table().shards().getFirst().holders().contains(node));
           long delta = scene.upsert(Scene.keys(1), 20);
           scene.await(() -> scene.table().shards().stream().allMatch(it -> it.pending().isEmpty()));
-          scene.kill(node);
-          scene.await(() -> !scene.catalog.state().nodes().get(node).up());
+          for (String each : List.of("row-1", "row-2")) {
+            scene.kill(each);
+            scene.await(() -> !scene.catalog.state().nodes().get(each).up());
+          }
           scene.writes.run(
               new Command.SetEngines(table, List.of("row", "column", "analytic")), Scene.WAIT);
           try {

@@ -124,6 +124,9 @@ final class Scene {
   /** The same. */
   boolean sharesMemory;
 
+  /** The same. */
+  long mergeBytes = 64 << 20;
+
   /** The same: what comes between a host and its disk. */
   UnaryOperator<Disk> hostDisk = disk -> disk;
 
@@ -298,7 +301,7 @@ final class Scene {
                   sharesMemory
                       ? node.engine().openShared(disk.folder("engine"), setup.memoryBytes)
                       : node.engine().open(disk.folder("engine"), setup.memoryBytes));
-          StageLimits limits = new StageLimits(64 << 20, 64 << 20, 1 << 20, 0);
+          StageLimits limits = new StageLimits(64 << 20, mergeBytes, 1 << 20, 0);
           HostSettings settings =
               new HostSettings(
                   setup.applyRowsPerSecond,

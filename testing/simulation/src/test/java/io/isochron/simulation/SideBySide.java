@@ -14,6 +14,7 @@ import io.isochron.catalog.machine.Result;
 import io.isochron.catalog.machine.Step;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Edits;
+import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableOptions;
 import io.isochron.core.bytes.Format;
@@ -39,14 +40,21 @@ final class SideBySide {
     }
     Result logged = (Result) Entry.decode(decision.entry().encode()).request();
     requireSame(
-        new StateDigest(Format.CURRENT), logged.effectOn(before).step(), decided, "its result");
+        new StateDigest(Format.CURRENT),
+        effectOf(logged.effectOn(before).step()),
+        effectOf(decided),
+        "its result");
 
     Step frozen = Rules.apply(before, decided.state().index(), decision.asked(), Labels.NONE);
     if (!isUnknownTo(frozen)
         && !hasOptions(decided.state())
         && !hasOptions(before)
         && !hasNewWords(before, decision.asked().request())) {
-      requireSame(FORMAT_4, frozen, decided, "the frozen rules");
+      if (placesOtherwise(frozen.state(), decided.state(), before)) {
+        requireSame(FORMAT_4, unplaced(frozen), unplaced(decided), "the frozen rules");
+      } else {
+        requireSame(FORMAT_4, effectOf(frozen), effectOf(decided), "the frozen rules");
+      }
     }
   }
 
@@ -101,9 +109,36 @@ final class SideBySide {
         && frozen.outcome().refusal().state() == SqlState.NOT_SUPPORTED;
   }
 
-  private static void requireSame(StateDigest digest, Step other, Step decided, String what) {
-    if (digest.of(effectOf(other)) != digest.of(effectOf(decided))) {
-      assertThat(effectOf(other)).as(what).isEqualTo(effectOf(decided));
+  /** Whether a definition has chosen other holders: new tables' partners are now mixed. */
+  private static boolean placesOtherwise(
+      CatalogState frozen, CatalogState decided, CatalogState before) {
+    return !copies(decided).equals(copies(before)) && !holders(frozen).equals(holders(decided));
+  }
+
+  private static List<List<String>> holders(CatalogState state) {
+    return tables(state).flatMap(it -> it.shards().stream()).map(Shard::holders).toList();
+  }
+
+  private static List<Object> copies(CatalogState state) {
+    return tables(state).<Object>map(it -> List.of(it.id(), it.copies())).toList();
+  }
+
+  private static Stream<Table> tables(CatalogState state) {
+    return Stream.concat(
+        state.tables().values().stream(),
+        state.writes().values().stream()
+            .flatMap(it -> Stream.ofNullable(it.branch()))
+            .flatMap(it -> it.created().values().stream()));
+  }
+
+  private static Object unplaced(Step step) {
+    List<Table> tables = tables(step.state()).map(it -> it.withShards(List.of())).toList();
+    return List.of(tables, step.deltas(), step.events(), step.outcome().answer());
+  }
+
+  private static void requireSame(StateDigest digest, Object other, Object decided, String what) {
+    if (digest.of(other) != digest.of(decided)) {
+      assertThat(other).as(what).isEqualTo(decided);
     }
   }
 

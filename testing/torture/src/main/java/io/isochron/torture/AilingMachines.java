@@ -1,5 +1,6 @@
 package io.isochron.torture;
 
+import io.isochron.cli.kestrel.ShipmentsTable;
 import io.isochron.client.Sql;
 import io.isochron.config.NodeConfig;
 import io.isochron.torture.clients.Auditor;
@@ -18,7 +19,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Three machines have several nodes each, under the whole workload. One is silent, flaps, crawls,
@@ -26,6 +30,7 @@ import java.util.function.Function;
  */
 final class AilingMachines {
   private static final int MACHINES = 3;
+  private static final int MANY_TABLES = 400;
   private static final Map<String, Integer> MINIMUMS =
       Map.of("writes committed", 50, "reads of the latest delta", 100);
 
@@ -66,6 +71,30 @@ final class AilingMachines {
   static void lose(Run run) throws IOException, SQLException {
     AilingMachines cluster = new AilingMachines(run);
     cluster.play(List.of(cluster::loseTheLeaders, cluster::strandAWrite));
+  }
+
+  /** The same under large loads, so that large copies are built in a hurry. */
+  static void loseWhileLoading(Run run) throws IOException, SQLException {
+    AilingMachines cluster = new AilingMachines(run);
+    cluster.playWithFreight(
+        freight -> {
+          try (var _ = freight.keepLoading()) {
+            cluster.loseTheLeaders();
+          }
+        });
+  }
+
+  static void narrowLink(Run run) throws IOException, SQLException {
+    AilingMachines cluster = new AilingMachines(run);
+    cluster.playWithFreight(cluster::loadOverNarrowLink);
+  }
+
+  static void loseUnderManyTables(Run run) throws IOException, SQLException {
+    AilingMachines cluster = new AilingMachines(run);
+    cluster.rig.up();
+    cluster.createManyTables();
+    cluster.check(List.of(cluster::loseTheLeaders));
+    cluster.checkManyTables();
   }
 
   static void flap(Run run) throws IOException, SQLException {
@@ -119,6 +148,62 @@ final class AilingMachines {
 
   private void play(List<Runnable> faults) throws SQLException {
     rig.up();
+    check(faults);
+  }
+
+  /** Its table has few shards, so that they are large. */
+  private void playWithFreight(Consumer<Freight> fault) throws SQLException {
+    rig.up();
+    try (Freight freight = new Freight(run, rig.settings(), run.options.rows() / 20)) {
+      rig.run("ALTER TABLE %s SET (shards = 2)".formatted(ShipmentsTable.NAME));
+      freight.load();
+      freight.load();
+      freight.awaitApplied();
+      check(List.of(() -> fault.accept(freight)));
+      freight.verify();
+    }
+  }
+
+  private void loadOverNarrowLink(Freight freight) {
+    try (var _ = Ailments.narrowLink(rig, anyMachine(), 4_000_000)) {
+      for (int load = 0; load < 3; load++) {
+        long began = System.nanoTime();
+        freight.load();
+        note("a load is saved", began);
+      }
+    } catch (SQLException e) {
+      throw new Broken("a load failed: " + Sql.describe(e), e);
+    }
+  }
+
+  private void createManyTables() {
+    rig.run(
+        IntStream.range(0, MANY_TABLES)
+            .mapToObj(
+                number ->
+                    """
+                    CREATE TABLE many_%1$d (k INT PRIMARY KEY) WITH (shards = 4);
+                    INSERT INTO many_%1$d SELECT generate_series(1, 20);
+                    """
+                        .formatted(number))
+            .collect(Collectors.joining()));
+  }
+
+  private void checkManyTables() throws SQLException {
+    try (Connection connection = rig.settings().connect(0)) {
+      for (String engine : Trial.ENGINES) {
+        Sql.run(connection, "SET engine = " + Sql.literal(engine));
+        for (int number = 0; number < MANY_TABLES; number++) {
+          List<String> sum = Sql.column(connection, "SELECT sum(k) FROM many_" + number);
+          Broken.unless(
+              sum.equals(List.of("210")),
+              "many_%d sums to %s in %s".formatted(number, sum, engine));
+        }
+      }
+    }
+  }
+
+  private void check(List<Runnable> faults) throws SQLException {
     run.check(
         rig.settings(),
         rig.patience(),

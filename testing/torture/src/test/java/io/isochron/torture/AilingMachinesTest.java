@@ -10,7 +10,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AilingMachinesTest extends TortureRuns {
   @ParameterizedTest
-  @ValueSource(strings = {"machine-lost", "machine-flaps", "machine-crawls", "packets-lost"})
+  @ValueSource(
+      strings = {
+        "machine-lost",
+        "large-copies-lost",
+        "many-tables-lost",
+        "narrow-link",
+        "machine-flaps",
+        "machine-crawls",
+        "packets-lost"
+      })
   void aMachineThatIsLostOrAilsIsHealedAndEveryPromiseHolds(String name) {
     assertPasses("--case=" + name, "--seconds=0");
   }

@@ -3,6 +3,7 @@ package io.isochron.catalog.machine;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.Loads;
+import io.isochron.catalog.Partners;
 import io.isochron.catalog.Placement;
 import io.isochron.catalog.Separation;
 import io.isochron.catalog.state.LogicalTable;
@@ -106,7 +107,7 @@ final class Tables {
         placement.nodes(shard.holders()).forEach(node -> loads.add(node, other.id()));
       }
     }
-    List<Shard> placed = new ArrayList<>();
+    List<List<String>> dealt = new ArrayList<>();
     for (Shard shard : table.shards()) {
       List<String> wanted = placement.wanted(table, shard.holders(), loads);
       if (Separation.allMachines(placement.nodes(wanted)) < Placement.FEWEST_MACHINES) {
@@ -119,11 +120,14 @@ final class Tables {
             "a table needs durable copies in two zones, which the engines %s do not have; add a node in another zone, or name more engines"
                 .formatted(engines));
       }
-      List<String> holders =
-          Stream.concat(shard.holders().stream(), wanted.stream()).distinct().toList();
-      placed.add(shard.withHolders(holders));
+      dealt.add(Stream.concat(shard.holders().stream(), wanted.stream()).distinct().toList());
     }
-    return table.withShards(List.copyOf(placed));
+    boolean isNew = table.shards().stream().allMatch(shard -> shard.holders().isEmpty());
+    List<List<String>> holders = isNew ? Partners.mixed(placement, table, dealt) : dealt;
+    return table.withShards(
+        IntStream.range(0, table.shardCount())
+            .mapToObj(number -> table.shards().get(number).withHolders(holders.get(number)))
+            .toList());
   }
 
   /** Refuses if a leaving node has a copy that could go nowhere else. */

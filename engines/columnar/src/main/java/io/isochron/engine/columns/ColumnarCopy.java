@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -239,6 +240,30 @@ final class ColumnarCopy<P extends Piece> implements Copy {
         now ->
             new Contents<>(
                 now.applied(), Math.max(floor, now.floor()), now.current(), now.history()));
+  }
+
+  @Override
+  public void addHistory(long floor, BatchCursor ended, Consumer<Runnable> asUpkeep) {
+    List<Run> written = store.write(ended, List.of(Picked::all));
+    Stream<Run> added = written.stream().filter(run -> run.rows() > 0);
+    asUpkeep.accept(
+        () ->
+            shelf.publish(
+                written,
+                now ->
+                    new Contents<>(
+                        now.applied(),
+                        floor,
+                        now.current(),
+                        Stream.concat(added, now.history().stream()).toList())));
+  }
+
+  @Override
+  public List<Extent> extents() {
+    return shelf.peek().runs().stream()
+        .flatMap(run -> run.chunks().stream())
+        .map(chunk -> new Extent(chunk.firstKey(), chunk.rows()))
+        .toList();
   }
 
   @Override

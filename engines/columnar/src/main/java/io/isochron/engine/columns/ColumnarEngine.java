@@ -34,6 +34,11 @@ public final class ColumnarEngine extends FolderEngine {
   }
 
   @Override
+  public boolean addsHistory() {
+    return true;
+  }
+
+  @Override
   protected Copy open(Disk folder) {
     return open(folder, Manifest.EMPTY);
   }

@@ -21,6 +21,7 @@ import io.isochron.engine.rows.Runs;
 import io.isochron.engine.rows.packing.PackedRows;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -269,6 +270,16 @@ final class MemoryCopy implements Copy {
   @Override
   public void dropHistory(long floor) {
     runs.dropHistory(floor);
+  }
+
+  @Override
+  public void addHistory(long floor, BatchCursor ended, Consumer<Runnable> asUpkeep) {
+    runs.addHistory(floor, ended, asUpkeep);
+  }
+
+  @Override
+  public List<Extent> extents() {
+    return runs.extents();
   }
 
   @Override

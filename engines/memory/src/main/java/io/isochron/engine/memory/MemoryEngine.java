@@ -35,6 +35,11 @@ public final class MemoryEngine extends FolderEngine {
   }
 
   @Override
+  public boolean addsHistory() {
+    return true;
+  }
+
+  @Override
   protected Copy open(Disk folder) {
     return MemoryCopy.openAtOnce(new RunCopy(folder, design), residents);
   }

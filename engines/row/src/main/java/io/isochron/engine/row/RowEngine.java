@@ -34,6 +34,11 @@ public final class RowEngine extends FolderEngine {
   }
 
   @Override
+  public boolean addsHistory() {
+    return true;
+  }
+
+  @Override
   protected Copy open(Disk folder) {
     return new IndexedCopy(new RunCopy(folder, design), folder, indexMemory);
   }

@@ -15,6 +15,7 @@ import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
 import io.isochron.engine.Scan;
+import io.isochron.engine.Snapshot;
 import io.isochron.testkit.engine.NumberedRows;
 import io.isochron.testkit.sim.SimDisk;
 import java.util.HashMap;
@@ -82,6 +83,40 @@ class IndexTest {
       settle(copy);
       copy.verify();
       assertListsAll(copy, seed);
+    }
+  }
+
+  @Test
+  void historyThatIsAddedLateIsListedTooEvenAfterACrash() {
+    SplittableRandom random = new SplittableRandom(1);
+    Copy source = open(new SimDisk(1), List.of());
+    for (int delta = 0; delta < 3; delta++) {
+      NumberedRows.apply(source, upserts(LongStream.range(0, 2000), random, 3000));
+    }
+    long last = source.applied();
+    for (boolean crashes : List.of(false, true)) {
+      SimDisk disk = new SimDisk(2);
+      Copy copy =
+          new RowEngine.Provider()
+              .open(disk.mount(), 64 << 10)
+              .restore(
+                  new CopyId(1, 0),
+                  new Snapshot(last, last, SCHEMA),
+                  source.scan(Scan.history(last, last, FILLER)));
+      copy.keepIndexes(SCHEMA, List.of(KEY));
+      settle(copy);
+
+      copy.addHistory(0, source.scan(Scan.ended(0, last, FILLER).inOrder()), Runnable::run);
+      assertThat(copy.hasIndex(KEY)).isFalse();
+      if (crashes) {
+        copy.checkpoint();
+        disk.powerLoss();
+        copy = open(disk, List.of(KEY));
+      }
+      settle(copy);
+
+      assertThat(copy.historyFloor()).isZero();
+      assertListsAll(copy, 1);
     }
   }
 

@@ -19,6 +19,7 @@ import io.isochron.engine.Snapshot;
 import io.isochron.engine.rows.packing.PackedRows;
 import io.isochron.engine.rows.packing.RowPacker;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -304,6 +305,29 @@ public final class RunCopy implements Copy {
   public void dropHistory(long newFloor) {
     long raised = Math.max(floor, newFloor);
     floor = raised;
+  }
+
+  @Override
+  public void addHistory(long newFloor, BatchCursor ended, Consumer<Runnable> asUpkeep) {
+    RowPacker packer = new RowPacker();
+    List<Run> written = files.writeOne(run -> ended.forEach(batch -> packer.pack(batch, 0, run)));
+    asUpkeep.accept(
+        () -> {
+          tree.add(new Runs(List.of(), written));
+          floor = newFloor;
+        });
+  }
+
+  @Override
+  public List<Extent> extents() {
+    List<Extent> extents = new ArrayList<>();
+    for (Run run : tree.runs().all()) {
+      BlockIndex sections = run.footer().sections();
+      for (int i = 0; i < sections.size(); i++) {
+        extents.add(new Extent(sections.key(i), run.footer().entries() / sections.size()));
+      }
+    }
+    return extents;
   }
 
   @Override

@@ -57,7 +57,7 @@ final class ApplyLoop {
   private final StageKeeper keeper;
   private final SmallChanges small;
   private final MissingHistory missing;
-  private final LateHistory late;
+  private final Completion completion;
   private Deadline nextLook;
   private boolean hasNotedDispute;
   private HistoryHolds.@Nullable Held held;
@@ -85,7 +85,7 @@ final class ApplyLoop {
     nextLook = context.scheduler().deadline(Duration.ZERO);
     upkeep = new Upkeep(context, id, slot);
     missing = new MissingHistory(context, id, slot, upkeep, applying::wake);
-    late = new LateHistory(context, id, slot, upkeep, applying::wake);
+    completion = new Completion(context, id, slot, upkeep, applying::wake);
     small = new SmallChanges(context, id, slot, upkeep);
   }
 
@@ -97,11 +97,11 @@ final class ApplyLoop {
   /** As its slot reports, but counting what the redo log would bring back as durable too. */
   HealthCalls.CopyReport report() {
     // The mark comes before such a copy serves, and may go just before it stops.
-    boolean lackedHistory = context.rebuilds().lacksHistory(id);
+    boolean wasProvisional = context.rebuilds().isProvisional(id);
     HealthCalls.CopyReport own = slot.report();
     boolean isLatestOnly =
         own.condition() == HealthCalls.Condition.SERVING
-            && (lackedHistory || context.rebuilds().lacksHistory(id));
+            && (wasProvisional || context.rebuilds().isProvisional(id));
     long durable = Math.min(own.applied(), context.redo().reachFrom(id, own.durable()));
     return new HealthCalls.CopyReport(
         isLatestOnly ? HealthCalls.Condition.LATEST_ONLY : own.condition(), own.applied(), durable);
@@ -155,19 +155,17 @@ final class ApplyLoop {
         if (held != null || now.applied() < shard.released()) {
           holdHistoryFrom(now.applied());
         }
+        completion.beginIfDue();
         long unstaged =
             Math.max(shard.released(), shard.neededFor(context.catalog().state().lastRecovery()));
         if (now.applied() < unstaged && small.redo(table, now.applied())) {
           return true;
         } else if (now.applied() < shard.released()) {
           catchUp(now.applied());
-        } else if (context.rebuilds().lacksHistory(id)
-            && late.fetch(now.applied() >= shard.lastChange())) {
-          return true;
         } else if (now.applied() < shard.lastChange()) {
           advance(table, now.applied(), shard.between(now.applied(), Long.MAX_VALUE));
         } else {
-          return !context.rebuilds().lacksHistory(id) && missing.fetch();
+          return !context.rebuilds().isProvisional(id) && missing.fetch();
         }
       }
     }

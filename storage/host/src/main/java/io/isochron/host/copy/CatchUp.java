@@ -84,7 +84,7 @@ final class CatchUp {
           .scan(
               id,
               changed,
-              false,
+              Sources.USUAL,
               wait,
               (versions, lane) -> {
                 context.scheduler().run(lane.pool(), () -> missed.read(versions, lane.sortBytes()));

@@ -67,6 +67,11 @@ public final class Copies {
     return follower == null ? null : follower.slot.tryAcquire();
   }
 
+  /** Whether a copy has yet to be {@linkplain Completion completed}. */
+  public boolean isProvisional(CopyId id) {
+    return context.rebuilds().isProvisional(id);
+  }
+
   /** Fences a copy that others contradict, with all that it has applied in files that are kept. */
   public void dispute(CopyId id, String reason) {
     try (CopyHandle handle = acquire(id)) {

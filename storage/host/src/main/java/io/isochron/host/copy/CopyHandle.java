@@ -60,6 +60,13 @@ public final class CopyHandle implements AutoCloseable {
     }
   }
 
+  /** Ends long work on an instance that has been withdrawn. */
+  void requireServing() {
+    if (!slot.serves(this)) {
+      throw SqlState.UNAVAILABLE.error("it has stopped serving");
+    }
+  }
+
   boolean retain() {
     return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
   }

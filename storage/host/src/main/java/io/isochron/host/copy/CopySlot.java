@@ -67,28 +67,8 @@ final class CopySlot {
     serving = new CopyHandle(this, copy);
   }
 
-  /** Serves a new instance in an old one's place, with no gap, unless that has been withdrawn. */
-  void replace(CopyHandle old, Copy copy) {
-    boolean isCurrent;
-    synchronized (this) {
-      isCurrent = old.equals(serving);
-      if (isCurrent) {
-        serving = new CopyHandle(this, copy);
-      }
-    }
-    if (isCurrent) {
-      old.close();
-    } else {
-      copy.close();
-    }
-  }
-
-  /** Has whatever instance serves opened afresh. */
-  void reopen() {
-    CopyHandle handle = serving;
-    if (handle != null) {
-      reopen(handle);
-    }
+  boolean serves(CopyHandle handle) {
+    return handle.equals(serving);
   }
 
   /** Stops new reads. Those that are running finish first. */

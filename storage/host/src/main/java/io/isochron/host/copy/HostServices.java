@@ -29,6 +29,7 @@ public record HostServices(
     Deletions deletions,
     ApplyRounds rounds,
     ColdCheck coldCheck,
+    Digests digests,
     Duration checkpointDelay) {
 
   /** The table, if this node is to keep a copy of this shard of it. */

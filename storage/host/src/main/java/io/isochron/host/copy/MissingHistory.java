@@ -93,7 +93,7 @@ final class MissingHistory {
     }
     Scan all = Scan.history(table.droppable(id.shard()), shard.released(), table.everyValueId());
     try {
-      context.sources().scan(id, all, false, Duration.ZERO, (_, _) -> Done.DONE);
+      context.sources().scan(id, all, Sources.USUAL, Duration.ZERO, (_, _) -> Done.DONE);
       return true;
     } catch (IsochronException e) {
       LOG.debug("no peer has the older versions of copy {}: {}", id, e.getMessage());

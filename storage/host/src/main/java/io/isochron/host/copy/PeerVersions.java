@@ -3,11 +3,10 @@ package io.isochron.host.copy;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
-import io.isochron.core.batch.ColumnIds;
-import io.isochron.core.batch.LongVector;
+import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.disk.Disk;
+import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
@@ -17,20 +16,17 @@ import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.host.HostSettings;
 import io.isochron.host.follow.Deletions;
-import io.isochron.nodeapi.Families;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.HistoryHolds;
 import io.isochron.nodeapi.Peers;
-import io.isochron.nodeapi.Program;
-import io.isochron.nodeapi.Route;
-import io.isochron.nodeapi.ShardScan;
+import io.isochron.nodeapi.ReadCalls.Outline;
 import io.isochron.nodeapi.VersionScan;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -39,7 +35,6 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +71,11 @@ public final class PeerVersions {
   private final AtomicInteger rebuilding = new AtomicInteger();
   private volatile Deadline lull;
 
-  /** A history of more versions is worth a pass of its own: 32,768 on all but small heaps. */
+  /** A copy of more versions is worth building in two steps: 32,768 on all but small heaps. */
   private final long manyVersions;
+
+  /** What each range of a large scan should take. */
+  private final long rangeBytes;
 
   private final Lane forFew;
   private final Lane forMany;
@@ -97,6 +95,7 @@ public final class PeerVersions {
     forMany = new Lane(Scheduler.Pool.WRITE, new Semaphore(large), sortBytes);
     forFew = new Lane(Scheduler.Pool.SYNC, new Semaphore(small), sortBytes / small);
     manyVersions = sortBytes >> 10;
+    rangeBytes = sortBytes / 2;
     turns = new Semaphore(large + small);
     spareTurns = new Semaphore(Math.ceilDiv(large, 2));
     lull = peers.scheduler().deadline(Duration.ZERO);
@@ -139,22 +138,17 @@ public final class PeerVersions {
             .anyMatch(it -> !it.up() && it.role().equals(self.role()));
   }
 
-  /** Whether more than a few versions ended after a delta, and by the last released change. */
-  boolean hasMuchHistory(CopyId id, Table table, long floor) {
-    long released = table.shards().get(id.shard()).released();
-    if (floor >= released) {
-      return false;
-    }
-    Scan ended = Scan.ended(floor, released).inOrder();
-    Route route = route(id, ended, false, _ -> true, SOURCE_WAIT);
-    long left = manyVersions;
-    try (BatchCursor versions = VersionScan.open(peers, route, ended)) {
-      for (Batch batch; left >= 0 && (batch = versions.next()) != null; ) {
-        LongVector ends = batch.longs(ColumnIds.SYS_TO);
-        left -= IntStream.range(0, batch.rows()).filter(row -> ends.get(row) <= released).count();
-      }
-    }
-    return left < 0;
+  /** Whether a peer says that the shard has more than a few versions. */
+  boolean isLarge(CopyId id) {
+    return new PeerScans(peers, id, Sources.USUAL, SOURCE_WAIT)
+        .outline(Long.MAX_VALUE)
+        .filter(it -> it.versions() > manyVersions)
+        .isPresent();
+  }
+
+  /** Starts a scrub's digest on a copy of this node's own family, if any is up. */
+  Optional<PageCursor> digestOfKin(CopyId id, Scan scan, long salt) {
+    return new PeerScans(peers, id, Sources.USUAL, SOURCE_WAIT).digest(scan, salt);
   }
 
   /** Whether any copy waits for its turn. */
@@ -218,49 +212,33 @@ public final class PeerVersions {
 
   /** Hands work the versions of a scan, once it is clear which lane they need and that is free. */
   <T> T scan(
-      CopyId id,
-      Scan scan,
-      boolean disputed,
-      Duration wait,
-      BiFunction<BatchCursor, Lane, T> work) {
-    return scan(id, scan, disputed, _ -> true, wait, work);
-  }
-
-  /** The same, from only some nodes. */
-  <T> T scan(
-      CopyId id,
-      Scan scan,
-      boolean disputed,
-      Predicate<Node> suppliers,
-      Duration wait,
-      BiFunction<BatchCursor, Lane, T> work) {
-    Program program = new Program.Versions(List.of());
-    try (var _ = hold(id, scan.first());
-        ReadAhead pages =
-            new ReadAhead(
-                new ShardScan(peers, route(id, scan, disputed, suppliers, wait), scan, program))) {
-      return inLane(pages.endsWithin(FEW_BYTES), lane -> work.apply(new VersionScan(pages), lane));
+      CopyId id, Scan scan, Sources sources, Duration wait, BiFunction<BatchCursor, Lane, T> work) {
+    PeerScans scans = new PeerScans(peers, id, sources, wait);
+    Function<VersionScan, BatchCursor> wanted =
+        versions ->
+            versions.map(
+                batch -> {
+                  scans.requireStillPlaced();
+                  return batch;
+                });
+    try (var _ = hold(id, scan.first())) {
+      List<byte[]> cuts;
+      try (ReadAhead pages = new ReadAhead(scans.fromOne(scan))) {
+        cuts =
+            pages.endsWithin(Math.min(FEW_BYTES, rangeBytes))
+                ? List.of()
+                : scans.outline(pages.rowsIn(rangeBytes)).map(Outline::cuts).orElse(List.of());
+        if (cuts.isEmpty()) {
+          return inLane(
+              pages.endsWithin(FEW_BYTES),
+              lane -> work.apply(wanted.apply(new VersionScan(pages)), lane));
+        }
+      }
+      try (PageCursor pages = scans.fromAll(scan, cuts, rangeBytes * 3 / 2)) {
+        VersionScan versions = new VersionScan(new UnpackAhead(peers.scheduler(), pages));
+        return inLane(false, lane -> work.apply(wanted.apply(versions), lane));
+      }
     }
-  }
-
-  /**
-   * Leads to another copy that has applied the scan's last delta. It is of this node's own family
-   * if it can be, since a copy built from another would repeat that family's mistakes and then
-   * vouch for them. If this copy is disputed, its kin are suspect too.
-   */
-  private Route route(
-      CopyId id, Scan scan, boolean disputed, Predicate<Node> suppliers, Duration wait) {
-    String self = peers.catalog().boot().node();
-    Node node = peers.catalog().state().nodes().get(self);
-    List<String> sources =
-        Route.FOR_RANGES.stream()
-            .sorted(
-                Comparator.comparing(
-                    other -> node != null && Families.areKin(node.role(), other) == disputed))
-            .toList();
-    // Each node that is down would cost a timeout, whenever the others have yet to apply a change.
-    Predicate<Node> eligible = suppliers.and(it -> it.up() && !it.name().equals(self));
-    return new Route(id, scan.last(), eligible, sources, wait);
   }
 
   /** Room for a copy's changes after a delta. The caller closes it. */
@@ -272,20 +250,29 @@ public final class PeerVersions {
   private static final class ReadAhead implements PageCursor {
     private final PageCursor source;
     private final Deque<Page> fetched = new ArrayDeque<>();
+    private long bytes;
+    private long rows;
 
     ReadAhead(PageCursor source) {
       this.source = source;
     }
 
-    boolean endsWithin(long bytes) {
-      for (long left = bytes; left >= 0; left -= fetched.getLast().bytes().length) {
+    boolean endsWithin(long most) {
+      while (bytes <= most) {
         Page page = source.next();
         if (page == null) {
           return true;
         }
         fetched.add(page);
+        bytes += page.bytes().length;
+        rows += PackedBatch.wrap(new ByteSource(page.bytes())).rows();
       }
       return false;
+    }
+
+    /** How many rows like those fetched so far would take some bytes. */
+    long rowsIn(long room) {
+      return Math.max(1, room * rows / bytes);
     }
 
     @Override

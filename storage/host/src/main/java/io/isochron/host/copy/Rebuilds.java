@@ -1,12 +1,10 @@
 package io.isochron.host.copy;
 
-import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.bytes.Codec;
-import io.isochron.core.bytes.Format;
 import io.isochron.core.disk.BlockWriter;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.FileKind;
@@ -18,14 +16,12 @@ import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
 import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;
-import io.isochron.engine.server.ServerEngine;
 import io.isochron.nodeapi.HealthCalls;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +39,7 @@ public final class Rebuilds {
 
   private static final String DISPUTED = ".disputed";
   private static final String DAMAGED = ".damaged";
-  private static final String LATEST_ONLY = ".latest-only";
+  private static final String PROVISIONAL = ".provisional";
   private static final int MOST_DISPUTES = 3;
 
   private final Scheduler scheduler;
@@ -56,8 +52,8 @@ public final class Rebuilds {
    */
   private final Disk fences;
 
-  /** The copies with a mark that they may lack history. It is on disk before their rows are. */
-  private final Set<String> latestOnly = ConcurrentHashMap.newKeySet();
+  /** The copies that await their {@link Completion}. The mark is on disk before their rows are. */
+  private final Set<String> provisional = ConcurrentHashMap.newKeySet();
 
   public Rebuilds(
       Scheduler scheduler, Engine engine, Disk fences, RestoreFiles seeds, PeerVersions sources) {
@@ -66,11 +62,11 @@ public final class Rebuilds {
     this.fences = fences;
     this.seeds = seeds;
     this.sources = sources;
-    fences.list().stream().filter(name -> name.endsWith(LATEST_ONLY)).forEach(latestOnly::add);
+    fences.list().stream().filter(name -> name.endsWith(PROVISIONAL)).forEach(provisional::add);
   }
 
-  boolean lacksHistory(CopyId id) {
-    return !latestOnly.isEmpty() && latestOnly.contains(id + LATEST_ONLY);
+  boolean isProvisional(CopyId id) {
+    return !provisional.isEmpty() && provisional.contains(id + PROVISIONAL);
   }
 
   boolean wasFenced(CopyId id) {
@@ -142,45 +138,38 @@ public final class Rebuilds {
         seeds.exists(id)
             ? new PeerVersions.Reach(table.droppable(id.shard()), _ -> true)
             : sources.reachOfNewCopy(id, table);
-    if (!disputed && isWorthLeavingHistory(id, table, reach)) {
+    if (!disputed && isWorthHurrying(id, table)) {
       return rebuildLatest(id, table);
     }
     return rebuild(id, table, delta, disputed, reach);
   }
 
-  /** A real server could not go on serving the copy while it is replaced. */
-  private boolean isWorthLeavingHistory(CopyId id, Table table, PeerVersions.Reach reach) {
-    return Format.written() >= 5
-        && !(engine instanceof ServerEngine)
+  private boolean isWorthHurrying(CopyId id, Table table) {
+    return engine.addsHistory()
+        && table.shards().get(id.shard()).released() > 0
         && !seeds.exists(id)
         && !wasFenced(id)
         && sources.isAwaitedForLostCopy(id, table)
-        && sources.hasMuchHistory(id, table, reach.floor());
+        && sources.isLarge(id);
   }
 
   private Copy rebuildLatest(CopyId id, Table table) {
     long delta = table.shards().get(id.shard()).released();
-    latestOnly.add(id + LATEST_ONLY);
-    scheduler.run(Scheduler.Pool.SYNC, () -> mark(id, id + LATEST_ONLY));
+    provisional.add(id + PROVISIONAL);
+    scheduler.run(Scheduler.Pool.SYNC, () -> mark(id, id + PROVISIONAL));
     Snapshot snapshot = new Snapshot(delta, delta, table.schemaAt(delta));
-    Copy copy = restore(id, table, snapshot, false, _ -> true);
+    Copy copy = restore(id, table, snapshot, new Sources(Sources.Kinship.ANY, _ -> true));
     LOG.info("copy {} has its rows as of delta {}, and will fetch their history", id, delta);
     return copy;
-  }
-
-  /**
-   * Builds a whole copy as of the delta that one without history has got to. That may go on
-   * serving.
-   */
-  Copy withHistory(CopyId id, Table table, long applied) {
-    return rebuild(id, table, applied, false, sources.reachOfNewCopy(id, table));
   }
 
   private Copy rebuild(
       CopyId id, Table table, long delta, boolean disputed, PeerVersions.Reach reach) {
     Snapshot snapshot = new Snapshot(delta, Math.min(delta, reach.floor()), table.schemaAt(delta));
     try {
-      Copy copy = restore(id, table, snapshot, disputed, reach.suppliers());
+      Sources.Kinship kinship =
+          disputed ? Sources.Kinship.OTHER_FAMILIES : Sources.Kinship.OWN_FAMILY;
+      Copy copy = restore(id, table, snapshot, new Sources(kinship, reach.suppliers()));
       scheduler.run(Scheduler.Pool.SYNC, () -> unmarkWhole(id));
       LOG.info("copy {} is rebuilt as of delta {}", id, delta);
       return copy;
@@ -223,10 +212,14 @@ public final class Rebuilds {
 
   private void unmarkWhole(CopyId id) {
     unmark(id);
-    if (lacksHistory(id)) {
-      fences.delete(id + LATEST_ONLY);
+    markComplete(id);
+  }
+
+  void markComplete(CopyId id) {
+    if (isProvisional(id)) {
+      fences.delete(id + PROVISIONAL);
       fences.sync();
-      latestOnly.remove(id + LATEST_ONLY);
+      provisional.remove(id + PROVISIONAL);
     }
   }
 
@@ -238,8 +231,7 @@ public final class Rebuilds {
     }
   }
 
-  private Copy restore(
-      CopyId id, Table table, Snapshot snapshot, boolean disputed, Predicate<Node> suppliers) {
+  private Copy restore(CopyId id, Table table, Snapshot snapshot, Sources from) {
     BiFunction<BatchCursor, PeerVersions.Lane, Copy> restore =
         (versions, lane) ->
             scheduler.call(lane.pool(), () -> engine.restore(id, snapshot, versions));
@@ -253,7 +245,7 @@ public final class Rebuilds {
       }
     }
     Scan scan = Scan.history(snapshot.historyFloor(), snapshot.delta(), known);
-    return sources.scan(id, scan, disputed, suppliers, PeerVersions.SOURCE_WAIT, restore);
+    return sources.scan(id, scan, from, PeerVersions.SOURCE_WAIT, restore);
   }
 
   private static Batch withOnly(int[] values, Batch versions) {

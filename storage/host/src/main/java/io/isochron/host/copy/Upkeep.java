@@ -33,6 +33,9 @@ final class Upkeep {
   /** Held only while something works on the copy's files. */
   private final ReentrantLock files = new ReentrantLock();
 
+  /** Held by work that adds to the copy's files beside its applies and its upkeep. */
+  private final ReentrantLock adding = new ReentrantLock();
+
   private final RetryingTask checkpointing;
   private final RetryingTask merging;
   private final Runnable onSettled = this::soon;
@@ -88,7 +91,22 @@ final class Upkeep {
 
   /** Runs an action that replaces the copy's files, once the old instance has stopped writing. */
   void excluding(Runnable action) {
-    Locks.holding(files, action);
+    Locks.holding(adding, () -> alone(action));
+  }
+
+  /** Runs long work that holds up only {@link #excluding}. The copy's floor stays as it is. */
+  void beside(Runnable work) {
+    Locks.holding(
+        adding,
+        () -> {
+          alone(() -> {}); // A call that is under way may still raise it.
+          work.run();
+        });
+  }
+
+  /** Runs an upkeep call on this thread. */
+  void alone(Runnable call) {
+    Locks.holding(files, call);
   }
 
   void verify() {
@@ -175,7 +193,10 @@ final class Upkeep {
   private void dropHistory(Table table, Copy copy, long allowed) {
     long floor = Math.min(allowed, witness.droppable(table, copy));
     // A copy that has not applied the floor is about to be rebuilt.
-    if (floor > copy.historyFloor() && floor <= copy.applied() && !floorRests) {
+    if (floor > copy.historyFloor()
+        && floor <= copy.applied()
+        && !floorRests
+        && !adding.isLocked()) {
       copy.dropHistory(floor);
       restFloor(context.engine().floorPause());
     }

@@ -72,6 +72,7 @@ public final class ScanServer {
   public void serve(Network network) {
     network.serve(ReadCalls.OPEN_SCAN, request -> scheduler.spawn(() -> open(request)));
     network.serve(ReadCalls.NEXT_PAGE, request -> scheduler.spawn(() -> next(request)));
+    network.serve(ReadCalls.OUTLINE, request -> scheduler.spawn(() -> outline(request)));
     network.serve(
         ReadCalls.CLOSE_SCAN,
         cursor -> {
@@ -100,6 +101,12 @@ public final class ScanServer {
                 }));
   }
 
+  private ReadCalls.Outline outline(ReadCalls.OutlineOf request) {
+    try (CopyHandle handle = copies.acquire(request.copy())) {
+      return Outlines.of(handle.copy(), request.versionsEach());
+    }
+  }
+
   private ReadCalls.Pages open(ReadCalls.OpenScan request) {
     if (scans.size() >= MOST_SCANS) {
       throw SqlState.UNAVAILABLE.error("it is running too many scans");
@@ -113,6 +120,10 @@ public final class ScanServer {
     boolean isCold = request.scan().first() < handle.copy().historyFloor() || moving;
     ScanMemory.Share share;
     try {
+      if ((moving || request.program() instanceof Program.Digest)
+          && copies.isProvisional(request.copy())) {
+        throw SqlState.UNAVAILABLE.error("its copy is too new to vouch for others");
+      }
       if (applied < request.needed()) {
         throw handle.isBehind(applied, request.needed());
       }

@@ -7,6 +7,8 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.bytes.Hash;
+import io.isochron.engine.Copy;
+import io.isochron.engine.Scan;
 import io.isochron.host.cold.VersionDigest;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,7 +18,7 @@ import java.util.function.Function;
  * What a scrub compares: all of a copy's versions as a scan gives them, and some of their keys as
  * lookups give them, since those go through indexes that no scan reads.
  */
-record ScrubDigest(VersionDigest versions, long lookups) {
+public record ScrubDigest(VersionDigest versions, long lookups) {
   private static final int SAMPLED_KEYS = 512;
   private static final Codec<ScrubDigest> CODEC =
       Codec.versioned(ScrubDigest.class).acrossClusters(Format.OLDEST_WRITTEN);
@@ -26,6 +28,14 @@ record ScrubDigest(VersionDigest versions, long lookups) {
    */
   byte[] bytes() {
     return CODEC.encode(this);
+  }
+
+  /** What a node would answer for this copy, if the scan needs no cold history. */
+  public static byte[] of(Copy copy, Scan scan, long salt) {
+    try (BatchCursor versions = copy.scan(scan)) {
+      return of(versions, salt, key -> copy.lookup(scan.last(), BytesVector.of(key)).getFirst())
+          .bytes();
+    }
   }
 
   /** The sample is the keys with the least salted hashes, so it does not depend on their order. */

@@ -142,6 +142,7 @@ class LostDeltasTest {
             null,
             null,
             null,
+            null,
             null);
     new LostDeltas(context).undo();
     return rebuilds;

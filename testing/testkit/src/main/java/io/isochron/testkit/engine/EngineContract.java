@@ -1,9 +1,11 @@
 package io.isochron.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.engine.Copy;
 import io.isochron.engine.EngineProvider;
 import io.isochron.testkit.sim.SimDisk;
 import java.util.ArrayList;
@@ -58,6 +60,32 @@ public abstract class EngineContract extends FaultContract {
                 });
           }
           trial.checkRecovered();
+        });
+  }
+
+  @Test
+  void historyThatIsAddedLateGivesTheSameAnswers() {
+    trials(
+        12,
+        trial -> {
+          assumeTrue(trial.engine().addsHistory());
+          for (int round = 0; round < 6; round++) {
+            trial.apply(1 + trial.random.nextInt(3000));
+          }
+          long delta = trial.applied();
+          trial.restore(delta, delta, trial.versions(delta, delta)).ifPresent(Copy::close);
+          trial.apply(500);
+
+          trial.addHistory(
+              trial.reader.delta(0, delta / 2),
+              () -> {
+                trial.apply(2000);
+                readAndTidy(trial);
+              });
+
+          long floor = trial.floor();
+          trial.checkRecovered();
+          assertThat(trial.floor()).as("the floor after a restart").isEqualTo(floor);
         });
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Schema;
@@ -186,6 +187,23 @@ final class Trial implements AutoCloseable {
       long newFloor = random.nextBoolean() ? 0 : reader.delta(0, delta);
       restore(delta, newFloor, versions(delta, newFloor)).ifPresent(Copy::close);
     }
+  }
+
+  /** Gives the copy the history down to a floor, while some other work goes on. */
+  void addHistory(long newFloor, Runnable meanwhile) {
+    BatchCursor ended =
+        versions(floor, newFloor)
+            .map(it -> it.filter(row -> it.longs(ColumnIds.SYS_TO).get(row) != ColumnIds.CURRENT));
+    copy()
+        .addHistory(
+            newFloor,
+            ended,
+            adopt -> {
+              meanwhile.run();
+              adopt.run();
+            });
+    floor = newFloor;
+    assertThat(copy().historyFloor()).as("the history floor").isEqualTo(floor);
   }
 
   /** Opens the copy afresh, and returns the earlier instance, if any, for the caller to close. */

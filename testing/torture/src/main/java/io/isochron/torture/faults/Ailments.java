@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -59,6 +60,35 @@ public final class Ailments {
       rule.lift();
       Broken.unless(rule.hasFired(), "no packet was lost");
     };
+  }
+
+  /** All that passes between some nodes and the rest shares one link, of this rate each way. */
+  public static Ailment narrowLink(Rig rig, List<String> nodes, long bitsPerSecond) {
+    Predicate<Flow> crosses = Flow.between(nodes, Rig.except(rig.nodes(), nodes));
+    AtomicLong outFreeAt = new AtomicLong(System.nanoTime());
+    AtomicLong inFreeAt = new AtomicLong(System.nanoTime());
+    Switchboard.Rule rule =
+        rig.switchboard()
+            .impose(
+                Switchboard.Effect.WATCH,
+                (flow, frame) -> {
+                  boolean isCarried = crosses.test(flow);
+                  if (isCarried) {
+                    long nanos = frame.bytes().length * 8_000_000_000L / bitsPerSecond;
+                    queue(nodes.contains(flow.from()) ? outFreeAt : inFreeAt, nanos);
+                  }
+                  return isCarried;
+                });
+    return () -> {
+      rule.lift();
+      Broken.unless(rule.hasFired(), "nothing crossed the link");
+    };
+  }
+
+  private static void queue(AtomicLong freeAt, long nanos) {
+    long now = System.nanoTime();
+    long sentAt = freeAt.updateAndGet(free -> (free - now > 0 ? free : now) + nanos);
+    Patience.sleep(Duration.ofNanos(sentAt - now));
   }
 
   private static boolean delay() {

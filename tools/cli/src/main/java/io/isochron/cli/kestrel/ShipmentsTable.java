@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Gateways;
 import io.isochron.client.Sql;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,10 +18,13 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
@@ -53,7 +55,8 @@ public final class ShipmentsTable implements AutoCloseable {
     }
 
     public boolean isApplied(String engine) {
-      return count(engine, ShardState.APPLIED) == Shards.DEFAULT;
+      return !shards(engine).isEmpty()
+          && count(engine, ShardState.APPLIED) == shards(engine).size();
     }
 
     public boolean isAppliedEverywhere() {
@@ -92,7 +95,7 @@ public final class ShipmentsTable implements AutoCloseable {
   }
 
   private Progress progress(long delta) throws SQLException {
-    Map<String, ShardState[]> states = new HashMap<>();
+    Map<String, Map<Integer, ShardState>> states = new HashMap<>();
     try (Statement statement = connection.createStatement();
         ResultSet copies =
             statement.executeQuery(
@@ -103,17 +106,15 @@ public final class ShipmentsTable implements AutoCloseable {
             copies.getString(4).equals("down")
                 ? ShardState.DOWN
                 : copies.getLong(3) >= delta ? ShardState.APPLIED : ShardState.BEHIND;
-        ShardState[] shards =
-            states.computeIfAbsent(copies.getString(1), _ -> new ShardState[Shards.DEFAULT]);
-        int shard = copies.getInt(2);
-        if (shards[shard] == null || state.compareTo(shards[shard]) > 0) {
-          shards[shard] = state;
-        }
+        states
+            .computeIfAbsent(copies.getString(1), _ -> new TreeMap<>())
+            .merge(copies.getInt(2), state, BinaryOperator.maxBy(Comparator.naturalOrder()));
       }
     }
     return new Progress(
         states.entrySet().stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, it -> List.of(it.getValue()))));
+            .collect(
+                Collectors.toMap(Map.Entry::getKey, it -> List.copyOf(it.getValue().values()))));
   }
 
   public void awaitApplied(long delta) throws SQLException {

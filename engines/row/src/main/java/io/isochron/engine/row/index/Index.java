@@ -85,6 +85,12 @@ final class Index {
     return complete;
   }
 
+  /** Has it built afresh. An upkeep call. */
+  void outdate() {
+    complete = false;
+    listedThrough = 0;
+  }
+
   /** Gathers the entries of some rows, a bounded amount at a time. One thread. */
   final class Gatherer {
     private BytesVector entries = new BytesVector(0);

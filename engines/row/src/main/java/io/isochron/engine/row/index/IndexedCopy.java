@@ -14,6 +14,7 @@ import io.isochron.engine.files.FileSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A copy with indexes, which it keeps beside its rows and never behind them. */
@@ -157,6 +158,31 @@ public final class IndexedCopy implements Copy {
       any |= index.maintain(rows, applying);
     }
     return rows.maintain() || any;
+  }
+
+  @Override
+  public void addHistory(long floor, BatchCursor ended, Consumer<Runnable> asUpkeep) {
+    rows.addHistory(
+        floor,
+        ended,
+        adopt ->
+            asUpkeep.accept(
+                () -> {
+                  outdateIndexes();
+                  adopt.run();
+                }));
+  }
+
+  /** On disk first, or a restart could find the older rows beside an index that lacks them. */
+  private void outdateIndexes() {
+    indexes.forEach(Index::outdate);
+    SegmentFiles open = files;
+    (open != null ? open : new SegmentFiles(FileSet.annex(folder), memory)).commit(List.of());
+  }
+
+  @Override
+  public List<Extent> extents() {
+    return rows.extents();
   }
 
   @Override
