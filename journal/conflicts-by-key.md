@@ -67,12 +67,16 @@ Before is 5a460f46. One run of each, minutes apart, beside a PostgreSQL 18 on th
 | A short transaction, 1 client | 13, then 8.7 | 2.04 in both | 31, then 33 |
 | A JDBC batch: plain; `UNIQUE`; foreign key; serial | 3.1, 4.0, 2.5, 3.9; then 3.5, 3.5, 2.0, 3.9 | | |
 
-The blind `UPSERT` was the first to run on a new cluster, and the table above shows how far such runs differ. It should gain what the groups do there, but that has not been shown.
+A later run, with four under way and a load of 75, gave 3.6, 3.9 and 8.1 for the first three rows, and then 8.2, 13, 7.6 and 17. Its batches gave 4.4, 4.4, 2.7 and 6.1.
+
+The blind `UPSERT` seemed to have lost, so two clusters then took turns, three times. Before, it ran at 1,950, 4,920 and 3,120 a second, with 2.7, 1.4 and 1.6 ms of CPU. Now it ran at 3,910, 6,410 and 4,360, with 1.2, 0.8 and 1.0 ms.
+The short transaction gave 17, 13 and 11 before, and 13, 13 and 12 now: no gain that shows. Nor do batches show one.
+
 The goals of 2 and 4 were not reached. With 64 clients the catalog's three members take half of the CPU, with flat profiles, and the gateway a third.
 
 ## Short transactions and batches
 
-Two round trips went. A change looks its keys up in shared memory where it can, and takes its proof from the beacons. Neither was timed by itself, since the machine's load was over 100 by then. What is left of a short transaction
+Two round trips went. A change looks its keys up in shared memory where it can, and takes its proof from the beacons. Neither was timed by itself, and the crowded machine hid what they save together. What is left of a short transaction
 is an entry for each table and one for the commit.
 
 | To shorten that | Verdict |
