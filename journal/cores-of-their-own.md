@@ -65,4 +65,7 @@ The first full runs, of ten deltas into 50 million rows, each ran once:
 **The write pays about a tenth:** bulk work has 16 of the 24 cores, where it had 17.5, and is interrupted less. The goal for the write is stated with the read goal met, so we chose the reads.
 Polling in the gateway alone would be the choice for a quicker write. The trials' code is on the branch `trial-polling`.
 
+With the loops on their own cores, four changes to the write were tried in one cluster, four deltas each: pieces of 32 MB in the loader, messages of 1 MB, echoes only behind a half-full window, and no pacing of clients.
+None showed beside the noise. A delta's time followed the upkeep that ran during it: 2.7 to 3.1 s beside under 3 CPU-seconds, and 4.0 to 4.5 beside 10. All four were dropped.
+
 The simulation has no threads or cores, so none of this is in it. The fault test's gateways poll at random, but its clusters are local and claim no cores.

@@ -23,8 +23,11 @@ public final class OwnCores {
   /** For a process with no loop that could claim a core. */
   private static final Duration SLOW_TICK = Duration.ofMillis(300);
 
-  /** With less of the other cores' time unused, a loop that sleeps is slow to wake. */
-  private static final double CROWDED = 0.5;
+  /** With more of the other cores' time in use, a loop that sleeps is slow to wake. */
+  private static final double CROWDED = 0.6;
+
+  /** So one busy tick, as of a collection, is no crowd, and three are. */
+  private static final double WEIGHT_OF_A_TICK = 0.35;
 
   /** An event loop that can poll. Any thread may call it. */
   public interface Loop {
@@ -79,6 +82,7 @@ public final class OwnCores {
   private final List<Seat> seats = new ArrayList<>();
   private final Map<Integer, BitSet> placed = new HashMap<>();
   private BitSet rest;
+  private double usedShare;
 
   /** {@code loops} gives each loop's rank among those of the machine. Later ones may get none. */
   OwnCores(BitSet all, Map<Integer, Loop> loops, Claims claims, Threads threads, long now) {
@@ -118,7 +122,9 @@ public final class OwnCores {
 
   void tick(long now) {
     boolean hasChanged = false;
-    boolean isCrowded = hasCore() && threads.unusedShare() < CROWDED;
+    double used = hasCore() ? 1 - threads.unusedShare() : 0;
+    usedShare += WEIGHT_OF_A_TICK * (used - usedShare);
+    boolean isCrowded = usedShare > CROWDED;
     for (Seat seat : seats) {
       seat.need.measure(threads.timesOf(seat.loop), seat.isTaken, isCrowded, now);
       if (seat.need.wantsCore() && !seat.isTaken && claims.take(seat.core)) {

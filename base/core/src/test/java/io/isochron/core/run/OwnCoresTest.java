@@ -172,6 +172,17 @@ class OwnCoresTest {
   }
 
   @Test
+  void briefBurstsOfOtherWorkAreNoCrowd() {
+    reader.load = 0.3;
+    for (int tick = 1; tick <= 100; tick++) {
+      unused = tick % 10 == 0 ? 0 : 0.9;
+      now += TICK;
+      reader.tick();
+      assertThat(reader.polls()).isFalse();
+    }
+  }
+
+  @Test
   void aCoreThatAnotherProgramKeepsUsingIsGivenUpForEverLonger() {
     reader.load = 0.5;
     reader.contest = 0.5;
