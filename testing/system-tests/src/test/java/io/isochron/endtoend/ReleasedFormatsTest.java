@@ -105,6 +105,7 @@ class ReleasedFormatsTest {
       throws SQLException {
     try (Client client = new Client(cluster.connection().connect(0))) {
       client.refusal("0A000", "CREATE TAG too_early SEALED");
+      client.refusal("0A000", "ALTER TABLE shipments SET (read_lease = '250ms')");
       client.refusal("0A000", "CREATE TABLE named (d TEXT DEFAULT 'shipments'::regclass)");
       client.run(
           "CREATE SEQUENCE drawn",
