@@ -32,9 +32,9 @@ final class TroubleRows {
     this.rights = rights;
   }
 
-  /** The worst kinds come first. Blocks. */
+  /** What has stopped comes before what may. Blocks. */
   Stream<List<@Nullable Object>> all() {
-    return Stream.of(nodes(), disks(), stoppedFeeds(), overdueTables(), consumers())
+    return Stream.of(nodes(), stoppedFeeds(), overdueTables(), disks(), consumers())
         .flatMap(it -> it);
   }
 
