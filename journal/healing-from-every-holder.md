@@ -59,3 +59,7 @@ The price: there are 64 sets of four machines whose loss at once would lose a sh
 
 New copies were also chosen engine by engine, so all four engines could pick the same machine. They now count the machine's copies.
 
+## On real machines
+
+**The question, written before the run:** at about 95 million rows a machine, is a delta in all four engines within 30 s of a machine's loss? One host cannot say, since its "machines" share cores and have no links between them.
+Eight servers with 760 million rows in 16 shards have the same eight copies of 47 million rows each as the 32 had. They have fewer machines to share the work, so it is the harder case.
