@@ -68,4 +68,14 @@ class PartsTest {
     assertThat(parts.fail(begin(1, "a", 0, 0))).isTrue();
     assertThat(parts.await(Duration.ofMillis(1))).isFalse();
   }
+
+  @Test
+  void aRepeatThatCannotBeginFailsThePartOnlyIfNoOtherTryIsLeft() {
+    Try<String> slow = begin(0, "a", 0, 0);
+    assertThat(overdue("a")).containsExactly(0);
+    assertThat(parts.forgo(0)).isTrue();
+    assertThat(overdue("a")).containsExactly(0);
+    assertThat(parts.fail(slow)).isFalse();
+    assertThat(parts.forgo(0)).isFalse();
+  }
 }

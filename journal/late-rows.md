@@ -1,0 +1,41 @@
+# Leaving out late rows
+
+**The problem.** A scheduler's retry of 12:02 came after 12:04, exited with 0, and turned `DELIVERED` back into `BOOKED`.
+`newer_by` must give the result of making a write's changes one after another, however they arrive, and a row that is left out must get no new version.
+
+## Where to decide
+
+| Option | Why not, or why |
+| --- | --- |
+| In the engines, as they apply | Lookups see through stages, and constraints, `changes()` and standbys all take staged rows as final. Each would need the rule |
+| In each stream, against the committed row | Another part may delete the key first. Then a lower value is not late, and dropping it loses a row |
+| At `COMMIT`, staging the committed row over the late one | That makes a version with equal values, which the audit trail would show |
+| At `COMMIT`, discarding the statements' streams and staging the rest | A node forgets discarded chunks for good. A connection that resumes the write needs them, and a former owner's late seal could take them from under a commit |
+| **At `COMMIT`, stating the shard anew** | The statements' chunks stay in the manifest, and derived chunks from sequence 2²⁹ on hide them. A shard with nothing but late rows is left out of the commit |
+
+A write that is not shared decides in each statement (`LateUpserts`), since its later statements, counts and `RETURNING` need the answer. It keeps each key's value in memory,
+and reads its own stage back once that is full. Both ways use `NewerBy`.
+
+## Repeated keys in one chunk
+
+A chunk keeps only a key's last change, which need not be its newest. Keeping all changes would have put a hot key's half a million rows into one page of a read-back.
+So a joined stream sorts 32 MB at a time, drops what is lower than an earlier row of the same round, and puts a delete that an upsert follows into an earlier chunk (`ConditionalUpserts`).
+
+The rows are exact. The count is not quite: an upsert that a later change replaces never reaches the fold, and is judged against the committed row alone.
+
+## Figures
+
+Ten million rows over ten million, 523 MB of CSV. One run each, with a load average of over 100 on 28 cores, so read them only as rough ratios.
+
+| Table | Late rows | Seconds |
+| --- | --- | --: |
+| Without `newer_by` | | 5.6 |
+| With it | None | 9.2 |
+| With it | One in a hundred, so every shard is stated anew | 9.9 |
+| With it | All | 10.8 |
+
+A table without the option takes none of these paths. The fold runs in the committing gateway; a node that holds the stage could do it, as for partial rows.
+
+## How it is tested
+
+`Feeder` keeps a model that makes each change in turn, and checks the rows and the delta of each. It runs in the simulation (`SafeLoadsTest`) and in the fault test (`safe-loads`).
