@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -204,6 +205,24 @@ class ReadLeasesTest {
           assertThat(Futures.join(waiting)).isBetween(LEASE.dividedBy(2), LEASE.plusMillis(200));
           assertRefused(BY_KEY, SqlState.UNAVAILABLE);
           assertThat(timeOf("UPSERT INTO t VALUES (1, 2)")).isLessThan(LEASE.dividedBy(4));
+        });
+  }
+
+  @Test
+  void commitsThatOutwaitALeaseKeepNoOtherTablesWaitingBehindThem() {
+    play(
+        () -> {
+          cutReaderOff();
+          var waiting =
+              IntStream.range(2, 12)
+                  .mapToObj("UPSERT INTO t VALUES (%d, 1)"::formatted)
+                  .map(change -> clock.spawn(() -> sql.runOn(writer, change)))
+                  .toList();
+          clock.sleep(Duration.ofMillis(200));
+          long began = clock.nanoTime();
+          sql.runOn(writer, "UPSERT INTO u VALUES (1, 1)");
+          assertThat(Duration.ofNanos(clock.nanoTime() - began)).isLessThan(LEASE.dividedBy(4));
+          waiting.forEach(Futures::join);
         });
   }
 

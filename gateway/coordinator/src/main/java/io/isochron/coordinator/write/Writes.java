@@ -56,6 +56,10 @@ public final class Writes {
   private final TableQueues queues;
   private final KeyQueues keyQueues;
   private final CommitGroups groups;
+
+  /** These may have to outwait a read lease, and so hold up no other table's. */
+  private final CommitGroups leasedGroups;
+
   private final Hedging hedging;
   private final JoinedRollbacks joinedRollbacks;
   private final Map<String, Integer> runningFills = new ConcurrentHashMap<>();
@@ -75,6 +79,7 @@ public final class Writes {
     queues = new TableQueues(catalog, scheduler, new Obstacles(network, scheduler));
     keyQueues = new KeyQueues(scheduler);
     groups = new CommitGroups(catalog, scheduler);
+    leasedGroups = new CommitGroups(catalog, scheduler);
     hedging = new Hedging(scheduler);
     joinedRollbacks = new JoinedRollbacks(this, peers);
     inTouch = scheduler.deadline(Duration.ZERO);
@@ -311,8 +316,8 @@ public final class Writes {
       try {
         long delta =
             Command.isLoneCommit(commit)
-                ? groups.commit(
-                    commit, peers.scheduler().deadline(OwnedWrites.atLeastAMoment(maxWait)))
+                ? (tables.stream().anyMatch(this::hasReadLease) ? leasedGroups : groups)
+                    .commit(commit, peers.scheduler().deadline(OwnedWrites.atLeastAMoment(maxWait)))
                 : run(commit, maxWait).delta();
         inTouch = peers.scheduler().deadline(IN_TOUCH);
         return delta;
@@ -342,5 +347,10 @@ public final class Writes {
 
   public NodeWaits nodeWaits() {
     return nodeWaits;
+  }
+
+  private boolean hasReadLease(int id) {
+    Table table = peers.catalog().state().tables().get(id);
+    return table != null && table.options().readLease() != null;
   }
 }
