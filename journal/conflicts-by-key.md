@@ -90,4 +90,7 @@ is an entry for each table and one for the commit.
 `Contest` marks each version with its statement and a count, so the tables' history shows a lost update, a value twice or an orphan at any delta. The simulation finds each of three planted bugs that way: forgotten keys, values and parents.
 Twelve such clients ran through a rolling upgrade from 878c1505, the rise of the version and two kills of the leader, with 1,800 saved changes and nothing wrong.
 
+One of 40 further seeds differed from the frozen rules. A leader whose append was lost decides for an index that it has used, on a state that is already void, and the new count of an entry's changes added the two.
+No such result can take effect, but the count now adds only within an entry.
+
 The comparison with PostgreSQL found an older fault. A parent's `UPDATE` on its own got 40001 if its action met a child table that had changed since it began. It now goes by the latest rows, unless it has scanned.

@@ -82,8 +82,9 @@ final class PendingChanges {
     bytes.forEach((id, added) -> draft.backlog = draft.backlog.plus(id, added));
     if (count > 0) {
       // All the deltas of one entry count as one write, whose stage ends with the last of them.
-      draft.stages =
-          draft.stages.plus(write.id(), draft.stages.getOrDefault(write.id(), 0) + count);
+      boolean followsInEntry = draft.before.index() == draft.index;
+      int earlier = followsInEntry ? draft.stages.getOrDefault(write.id(), 0) : 0;
+      draft.stages = draft.stages.plus(write.id(), earlier + count);
     }
     List<String> names =
         Stream.concat(defined.stream(), changed.keySet().stream().map(id -> draft.table(id).name()))
