@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.opentest4j.TestAbortedException;
 
 /** The part of {@link EngineContract} about a copy to which nothing bad happens. */
 abstract class AnswerContract {
@@ -61,6 +62,8 @@ abstract class AnswerContract {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + seedCount(count); seed++) {
       try {
         test.accept(seed);
+      } catch (TestAbortedException doesNotApply) {
+        throw doesNotApply;
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("with -Dseed=" + seed + ": " + e.getMessage(), e);
       }
