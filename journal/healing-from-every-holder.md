@@ -59,7 +59,39 @@ The price: there are 64 sets of four machines whose loss at once would lose a sh
 
 New copies were also chosen engine by engine, so all four engines could pick the same machine. They now count the machine's copies.
 
+## On one host
+
+Twelve million rows in four shards and deltas of 1.2 million, on four loopback machines with two engines each and no readers. The leader's was frozen 0.7 s into a load. The host's 28 cores had a load of 100 to 190, so
+only the CPU says much, and each line is one run. The steps were not timed one by one, and the full-size main job was not run.
+
+| | A usual delta, acknowledged, s | That delta: acknowledged; in all engines, s | Its CPU, s | Until every copy is whole: seconds; CPU, with two deltas |
+| --- | --- | --- | --- | --- |
+| Before | 3.4 to 4.4 | 6.8; 19.6 | 63 | 37; 99 |
+| Ranges from all holders, and history in place | 3.1 to 5.9 | 5.0; 11.6 | 43 | 27; 94 |
+| And pages unpacked ahead; another machine was lost | 2.5 to 5.5 | 4.2; 13.1 | 48 | 23; 83 |
+
+In the second run's profile, for each sample of building there were 3.5 of the sources' scans, history included, and about 7 of digests, of which the periodic scrub had some. Unpacking was over a third of the one thread that builds, so other threads now do it. That gain has not been shown by itself.
+
 ## On real machines
 
 **The question, written before the run:** at about 95 million rows a machine, is a delta in all four engines within 30 s of a machine's loss? One host cannot say, since its "machines" share cores and have no links between them.
-Eight servers with 760 million rows in 16 shards have the same eight copies of 47 million rows each as the 32 had. They have fewer machines to share the work, so it is the harder case.
+Eight servers with 16 shards have eight copies each, as the 32 had. They have fewer machines to share the work, so it is the harder case.
+
+**No: it took 41 s,** against 274. The disks had room to heal only 680 million rows, so 85 million a machine and 42 million a copy. It is one run, at about 9f7d7142, on servers of 8 cores with deltas of 2.5 million back to back and 5,000 reads a second.
+
+The leader's machine was cut off. We had meant that to fall in mid-write, but it came 10 s before the first one. Nothing large is rebuilt until a shard is written, so the times are from that write's start.
+
+| Seconds | |
+| --: | --- |
+| 3.5 | It is acknowledged, where 1.4 to 2.3 is usual. Eight rebuilds begin, on seven machines |
+| 20, 32 | The row copies have their rows |
+| 26, 27 | The column copies |
+| 26, 36 | The analytic copies. The later one's host took five of its eight cores |
+| 37, 41 | The memory copies. `await_applied` returns |
+| 38 to 61 | Each copy has been compared and has its history, 15 to 24 s after its rows |
+
+The next 21 deltas were in all engines after 1.3 to 2.9 s, half of them while history was being fetched. Before, the next two took 176 and 162 s. No read failed or took over 0.25 s from that write on; 466,000 were checked, and the four engines' checksums at the end.
+All seven machines sent, at up to 150 MB/s, and the one that its host starved sent least. Hosts took up to 5.3 of a machine's 8 cores, and 1.5 of a typical one's.
+
+**What is left** is, we think, the one thread that builds a copy: 17 s for 42 million rows on the only undisturbed machine, with its other cores half idle. The memory engine then reads its new file back into memory on that same thread, which
+would explain why its copies came last. Neither was profiled there. The next steps are to fill memory in the first pass, and to build ranges as runs of their own. A table with more shards has smaller copies, on more machines.
