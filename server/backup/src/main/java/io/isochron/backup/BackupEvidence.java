@@ -108,7 +108,9 @@ final class BackupEvidence implements Evidence, AutoCloseable {
       Contents.Versions stored = base.table(generation.id());
       long end = base.state().lastDelta();
       Scan wanted = scan.over(Math.min(scan.first(), end), Math.min(scan.last(), end), false);
-      stored.hot().forEach(files -> parts.add(() -> read(files, wanted)));
+      for (int shard = 0; shard < stored.hot().size(); shard++) {
+        parts.add(reader(generation, shard, stored.hot().get(shard), wanted));
+      }
       for (ColdRange range : stored.history().rangesWithin(wanted.first(), end)) {
         Map<String, List<ColdFile>> listed = new HashMap<>();
         for (int shard = 0; shard < generation.shardCount(); shard++) {
@@ -117,7 +119,7 @@ final class BackupEvidence implements Evidence, AutoCloseable {
                   shard,
                   wanted.last(),
                   it -> listed.computeIfAbsent(it.name(), _ -> place.filesIn(it)));
-          parts.add(() -> read(files, wanted));
+          parts.add(reader(generation, shard, files, wanted));
         }
       }
     }
@@ -131,8 +133,11 @@ final class BackupEvidence implements Evidence, AutoCloseable {
     return FilledScan.open(scan, generation.backfillsAt(scan.last()), _ -> versions);
   }
 
-  private BatchCursor read(List<ColdFile> files, Scan scan) {
-    return place.scan(files, scan).map(batch -> asked(batch, scan));
+  private Supplier<BatchCursor> reader(
+      Table generation, int shard, List<ColdFile> files, Scan scan) {
+    return () ->
+        Evidence.ofShard(
+            generation, shard, place.scan(files, scan).map(batch -> asked(batch, scan)));
   }
 
   private static Batch asked(Batch batch, Scan scan) {

@@ -174,8 +174,10 @@ public final class LiveCopies {
       Program program = new Program.Versions(backfills, Program.Needs.ENDS);
       List<BatchCursor> shards = new ArrayList<>();
       try {
-        routes.forEach(
-            it -> shards.add(new VersionScan(new ShardScan(peers, it, scan, program, memory))));
+        for (Route route : routes) {
+          BatchCursor stored = new VersionScan(new ShardScan(peers, route, scan, program, memory));
+          shards.add(Evidence.ofShard(generation, route.copy().shard(), stored));
+        }
       } catch (IsochronException e) {
         shards.forEach(BatchCursor::close);
         throw e;

@@ -12,10 +12,9 @@ import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.TagSeal;
 import io.isochron.core.error.SqlState;
-import io.isochron.core.schema.Schema;
+import io.isochron.core.schema.Column;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -173,20 +172,32 @@ public final class TagSealer {
     NavigableSet<Long> ends = new TreeSet<>(start.cuts);
     ends.add(delta);
     for (Table generation : start.table.generations()) {
-      Schema before = null;
+      Table.Columns before = null;
       for (Table.Columns columns : generation.schemas()) {
-        if (before == null || !readAlike(before, columns.schema())) {
+        if (before == null || !readAlike(before, columns)) {
           ends.add(state.gaps().before(columns.since(), 1));
         }
-        before = columns.schema();
+        before = columns;
       }
     }
     return List.copyOf(ends.subSet(start.after(), false, delta, true));
   }
 
-  static boolean readAlike(Schema one, Schema other) {
-    return Arrays.equals(one.valueIds(), other.valueIds())
-        && Digests.columns(one).equals(Digests.columns(other));
+  /** Whether any stored version shows the same under both. */
+  static boolean readAlike(Table.Columns one, Table.Columns other) {
+    return ids(one).equals(ids(other))
+        && Digests.columns(one.schema()).equals(Digests.columns(other.schema()))
+        && defaults(one).equals(defaults(other));
+  }
+
+  private static List<Integer> ids(Table.Columns columns) {
+    return columns.schema().columns().stream().map(Column::id).toList();
+  }
+
+  private static List<?> defaults(Table.Columns columns) {
+    return columns.backfills().stream()
+        .map(it -> List.of(it.column(), it.since(), new Octets(it.value())))
+        .toList();
   }
 
   private TagSeal.Span span(Table generation, TagSeal.Mark head, long through, Digests digests) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Octets;
 import io.isochron.catalog.state.SaltTree;
 import io.isochron.catalog.state.Salts;
@@ -12,7 +13,6 @@ import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.TagSeal;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import io.isochron.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,6 +30,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,27 @@ public final class Verifier {
     if (!sealed.equals(new TreeSet<>(tag.tables())) || spans.size() != seal.parts().size()) {
       throw failure("its tables are not those that were sealed");
     }
+    requireNoStandIn();
+  }
+
+  /** The generations that are checked must be those that a query of the sealed names reads. */
+  private void requireNoStandIn() {
+    Map<String, Long> namesakes =
+        state.tables().values().stream()
+            .filter(it -> it.existsAt(tag.delta()))
+            .collect(Collectors.groupingBy(it -> it.nameAt(tag.delta()), Collectors.counting()));
+    spans.forEach(
+        (name, all) -> {
+          LogicalTable table = LogicalTable.of(state, all.getLast().generation());
+          if (namesakes.getOrDefault(name, 0L) > 1
+              || !all.stream().allMatch(it -> isHeldBy(table, it.span()))) {
+            throw failure("another table stands in for \"%s\"".formatted(name));
+          }
+        });
+  }
+
+  private static boolean isHeldBy(LogicalTable table, TagSeal.Span span) {
+    return table.at(span.through()).filter(it -> it.id() == span.table()).isPresent();
   }
 
   /** A receipt as it is shown, or an error. */
@@ -156,15 +178,14 @@ public final class Verifier {
   private void requireOneShape(String table, SealedSpan sealed, long until, boolean isLast) {
     Table generation = sealed.generation();
     TagSeal.Span span = sealed.span();
-    Schema schema = generation.schemaAt(span.through());
-    long first =
-        Math.min(span.through(), state.gaps().numberOf(state.gaps().countUpTo(span.after()) + 1));
+    Table.Columns columns = generation.columnsAt(span.through());
+    long first = firstOf(span);
     if (!generation.existsAt(first)
         || !generation.existsAt(until)
-        || !TagSealer.readAlike(schema, generation.schemaAt(first))
+        || !TagSealer.readAlike(columns, generation.columnsAt(first))
         || generation.schemas().stream()
             .filter(it -> first < it.since() && it.since() <= until)
-            .anyMatch(it -> !TagSealer.readAlike(schema, it.schema()))) {
+            .anyMatch(it -> !TagSealer.readAlike(columns, it))) {
       throw failure(
           "the columns of \"%s\" after delta %d are not those that were sealed"
               .formatted(table, span.after()));
@@ -173,6 +194,11 @@ public final class Verifier {
       throw failure(
           "the rows of \"%s\" at delta %d, or their salts, are gone".formatted(table, until));
     }
+  }
+
+  private long firstOf(TagSeal.Span span) {
+    return Math.min(
+        span.through(), state.gaps().numberOf(state.gaps().countUpTo(span.after()) + 1));
   }
 
   private Checked check(Task task, long reach, Consumer<Difference> report) {
@@ -228,7 +254,7 @@ public final class Verifier {
     Table generation = sealed.generation();
     return generation.existsAt(delta)
         && TagSealer.readAlike(
-            generation.schemaAt(delta), generation.schemaAt(sealed.span().through()));
+            generation.columnsAt(delta), generation.columnsAt(sealed.span().through()));
   }
 
   /** A scan of a whole span passes over the snapshots within it, which other reads go by. */
@@ -326,7 +352,7 @@ public final class Verifier {
         versions += part.versions;
         erased += part.erased;
         if (sealed.span().through() == reached) {
-          since = Math.max(part.since, sealed.generation().createdAt());
+          since = Math.max(part.since, isOfSpan(sealed, part.since) ? 0 : firstOf(sealed.span()));
           reached = part.since == sealed.span().after() ? part.since : -1;
         }
       }

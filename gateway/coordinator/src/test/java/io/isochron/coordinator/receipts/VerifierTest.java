@@ -22,12 +22,14 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.run.SystemScheduler;
+import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Scan;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +63,7 @@ class VerifierTest {
           0,
           TableHistory.whole(null, null),
           List.of());
+  private Map<Integer, Table> others = Map.of();
   private Map<String, Tag> tags = Map.of();
   private long last;
   private UnaryOperator<Batch> inSnapshot = it -> it;
@@ -72,7 +75,9 @@ class VerifierTest {
 
   private CatalogState state() {
     CatalogState empty = CatalogState.UNFORMED;
-    return empty.withDefinitions(last, Map.of(1, table), tags, Map.of(), empty);
+    Map<Integer, Table> all = new HashMap<>(others);
+    all.put(1, table);
+    return empty.withDefinitions(last, all, tags, Map.of(), empty);
   }
 
   private Evidence evidence(UnaryOperator<Batch> change) {
@@ -231,6 +236,84 @@ class VerifierTest {
         .hasMessageContaining("delta 2200 is the first");
     assertThatThrownBy(() -> verify(setting(1700, 0L)))
         .hasMessageContaining("the rows of \"t\" at delta 2500");
+  }
+
+  private Table with(int id, String name, Table.Columns... columns) {
+    return new Table(
+        id, name, List.of(columns), List.of(), 0, table.lastDelta(), 0, table.history(), List.of());
+  }
+
+  private static Table.Columns plain(long since) {
+    return new Table.Columns(since, SCHEMA, List.of());
+  }
+
+  private static Table.Columns backfilled(long since) {
+    return new Table.Columns(since, SCHEMA, List.of(new Backfill(VALUE, 9999, new byte[8])));
+  }
+
+  @Test
+  void aDefaultThatOnlySomeDeltasOfASpanShowFails() {
+    seal(2500);
+    table = with(1, "t", plain(1), plain(700), plain(800));
+    assertThat(verify(it -> it).since()).isEqualTo(1);
+    table = with(1, "t", plain(1), backfilled(700), plain(800));
+    assertThatThrownBy(() -> verify(it -> it)).hasMessageContaining("the columns of");
+  }
+
+  @Test
+  void columnsThatHaveEachOthersValuesDoNotReadAlike() {
+    assertThat(TagSealer.readAlike(debitAndCredit(1, 2), debitAndCredit(1, 2))).isTrue();
+    assertThat(TagSealer.readAlike(debitAndCredit(1, 2), debitAndCredit(2, 1))).isFalse();
+  }
+
+  private static Table.Columns debitAndCredit(int debit, int credit) {
+    List<Column> columns =
+        List.of(
+            SCHEMA.columns().getFirst(),
+            new Column(ColumnIds.of(debit, false), "debit", DataType.BIGINT, false, null),
+            new Column(ColumnIds.of(credit, false), "credit", DataType.BIGINT, false, null));
+    return new Table.Columns(1, SCHEMA.withColumns(columns), List.of());
+  }
+
+  @Test
+  void theOldestDeltaDoesNotCountUnderOtherColumns() {
+    truncate(1800);
+    seal(2500);
+    assertThat(verify(it -> it).since()).isEqualTo(1800);
+    table = with(1, "t", backfilled(1), plain(1801));
+    assertThat(verify(it -> it).since()).isEqualTo(1801);
+  }
+
+  @Test
+  void aSecondTableOfTheSealedNameFails() {
+    seal(2500);
+    others = Map.of(2, with(2, "t", plain(2501)));
+    assertThat(verify(it -> it).since()).isEqualTo(1);
+    others = Map.of(2, with(2, "t", plain(1)));
+    assertThatThrownBy(() -> verify(it -> it)).hasMessageContaining("another table");
+  }
+
+  @Test
+  void aSpanThatIsReadFromAnUnchangedCopyOfItsTableFails() {
+    TagSeal seal = seal(60_000);
+    TagSeal.Span old = seal.spans().getFirst();
+    TagSeal.Span moved =
+        new TagSeal.Span(
+            2, old.after(), old.through(), old.marks(), old.thinned(), old.rows(), old.salts());
+    TagSeal.Part part = new TagSeal.Part(1, null, List.of(moved, seal.spans().getLast()));
+    others = Map.of(2, with(2, "copy", plain(1)));
+    tags = Map.of("end", tags.get("end").with(new TagSeal(seal.receipt(), last, List.of(part))));
+    assertThatThrownBy(() -> verify(it -> it)).hasMessageContaining("another table");
+  }
+
+  @Test
+  void aVersionInAShardWhereNoLookupFindsItFails() {
+    Batch versions = versionsOf(7, Scan.history(0, 2500, VALUE));
+    int home = table.sharding().of(versions.keys(), 0);
+    assertThat(Evidence.ofShard(table, home, BatchCursor.of(List.of(versions))).next())
+        .isSameAs(versions);
+    assertThatThrownBy(Evidence.ofShard(table, home ^ 1, BatchCursor.of(List.of(versions)))::next)
+        .hasMessageContaining("belongs in another");
   }
 
   @Test

@@ -30,8 +30,21 @@ final class ReceiptRows {
         .flatMap(
             tag ->
                 requireNonNull(tag.seal()).parts().stream()
-                    .filter(part -> rights.has(Right.SELECT, Securable.table(part.table())))
+                    .filter(part -> mayRead(state, rights, part))
                     .flatMap(part -> rows(tag, part, finder.upTo(tag, part))));
+  }
+
+  /** A dropped schema that has kept no rights leaves its tables to their owners. */
+  private static boolean mayRead(CatalogState state, Rights rights, TagSeal.Part part) {
+    Securable table = Securable.table(part.table());
+    String schema = state.access().schemaOf(state.nameOf(table));
+    return rights.has(Right.SELECT, table)
+        && (rights.mayUse(schema)
+            || state
+                .access()
+                .findSchemaWithRights(schema)
+                .map(it -> rights.has(Right.USAGE, it))
+                .orElseGet(() -> rights.has(Right.OWNER, table)));
   }
 
   /** For a table that has not changed since it was last sealed, the span that ended then. */
