@@ -218,7 +218,11 @@ public final class Verifier {
         task.evidence.snapshots(generation).stream()
             .filter(it -> first <= it && isOfSpan(task.sealed, it) && it < task.until)
             .toList();
-    snapshots.forEach(walk::watch);
+    List<Long> watched = new ArrayList<>(snapshots);
+    if (first < task.until && task.until == tag.delta()) {
+      watched.add(task.until);
+    }
+    watched.forEach(walk::watch);
     effort.drain(
         task.evidence.versions(generation, walk.scan(generation)), walk::linesOf, walk::add);
     SpanWalk.Sums sums = walk.finish();
@@ -234,13 +238,17 @@ public final class Verifier {
               "the rows of \"%s\" at delta %d differ in %s, in a version that was written by delta %d or earlier"
                   .formatted(task.table, task.until, task.evidence.name(), since));
     }
-    for (long delta : snapshots) {
+    for (long delta : watched) {
       if (difference == null && !walk.rowsAt(delta).equals(rowsAt(task, delta))) {
         difference =
             new Difference(
                 delta,
-                "the cold snapshot of \"%s\" at delta %d differs from its versions, as %s gives them"
-                    .formatted(task.table, delta, task.evidence.name()));
+                "%s of \"%s\" at delta %d differs from its versions, as %s gives them"
+                    .formatted(
+                        snapshots.contains(delta) ? "the cold snapshot" : "a read",
+                        task.table,
+                        delta,
+                        task.evidence.name()));
       }
     }
     if (difference != null) {
@@ -257,7 +265,10 @@ public final class Verifier {
             generation.columnsAt(delta), generation.columnsAt(sealed.span().through()));
   }
 
-  /** A scan of a whole span passes over the snapshots within it, which other reads go by. */
+  /**
+   * A read of one delta goes by snapshots, and skips files and blocks, where a scan of a whole span
+   * does not.
+   */
   private Octets rowsAt(Task task, long delta) {
     TagSeal.Span span = task.sealed.span();
     Table generation = task.sealed.generation();

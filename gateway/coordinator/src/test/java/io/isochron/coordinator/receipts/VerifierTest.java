@@ -66,6 +66,7 @@ class VerifierTest {
   private Map<Integer, Table> others = Map.of();
   private Map<String, Tag> tags = Map.of();
   private long last;
+  private long forgedAt = SNAPSHOT;
   private UnaryOperator<Batch> inSnapshot = it -> it;
 
   @AfterEach
@@ -93,7 +94,9 @@ class VerifierTest {
             LongStream.range(0, KEYS)
                 .mapToObj(
                     key ->
-                        (scan.last() == SNAPSHOT ? change.andThen(inSnapshot) : change)
+                        (scan.first() == scan.last() && scan.last() == forgedAt
+                                ? change.andThen(inSnapshot)
+                                : change)
                             .apply(versionsOf(key, scan)))
                 .filter(it -> it.rows() > 0)
                 .iterator();
@@ -314,6 +317,16 @@ class VerifierTest {
         .isSameAs(versions);
     assertThatThrownBy(Evidence.ofShard(table, home ^ 1, BatchCursor.of(List.of(versions)))::next)
         .hasMessageContaining("belongs in another");
+  }
+
+  /** As if it were in a file that is listed for other deltas. */
+  @Test
+  void aVersionThatOnlyAScanOfTheWholeSpanFindsFails() {
+    seal(2500);
+    forgedAt = 2500;
+    inSnapshot = without(2100);
+    assertThatThrownBy(() -> verify(it -> it))
+        .hasMessageContaining("a read of \"t\" at delta 2500");
   }
 
   @Test
