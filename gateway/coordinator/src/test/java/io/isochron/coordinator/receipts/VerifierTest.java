@@ -1,5 +1,6 @@
 package io.isochron.coordinator.receipts;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +38,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One table, whose delta d replaces the row with the key d modulo {@link #KEYS}. */
 class VerifierTest {
@@ -327,6 +329,26 @@ class VerifierTest {
     inSnapshot = without(2100);
     assertThatThrownBy(() -> verify(it -> it))
         .hasMessageContaining("a read of \"t\" at delta 2500");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No receipt vouches for a stub, which is younger than it",
+      withExceptions = AssertionError.class)
+  void aChangedValueThatAForgedStubPassesOffAsAnErasureFails() {
+    seal(2500);
+    erase(it -> it, setting(2301, null));
+    Tag tag = tags.get("end");
+    Salts salts = tag.salts().getFirst();
+    Salts.Stub real = salts.stubs().getFirst();
+    Octets line = Octets.digestOf("2301\t301\t5\n".getBytes(UTF_8));
+    Salts.Stub forged =
+        new Salts.Stub(
+            real.ended(), real.rank(), real.written(), real.writtenRank(), real.leaf(), line);
+    tags =
+        Map.of(
+            "end", tag.withSalts(List.of(new Salts(salts.floor(), salts.keys(), List.of(forged)))));
+    assertThatThrownBy(() -> verify(setting(2301, 5L))).hasMessageContaining("does not verify");
   }
 
   @Test
