@@ -101,6 +101,18 @@ class NewerByTest extends GatewayTest {
     assertThat(one.run("UPSERT INTO # VALUES (1, 'y')")).isEqualTo("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {",", "; UPSERT INTO # VALUES (3, 'c', 1); ALTER TABLE #"})
+  void theOptionOutlastsAChangeOfPrimaryKey(String between) throws SQLException {
+    one.run("ALTER TABLE # DROP CONSTRAINT #_pkey" + between + " ADD PRIMARY KEY (id, name)");
+    assertThat(one.run("UPSERT INTO # VALUES (1, 'a', 9), (2, 'b', 21)")).isEqualTo("1");
+    assertThat(two.run("SELECT n FROM # WHERE id < 3 ORDER BY id")).isEqualTo("10;21");
+
+    one.run("ALTER TABLE # DROP CONSTRAINT #_pkey, ADD PRIMARY KEY (id, n)");
+    assertThat(one.run("SELECT newer_by FROM sys.tables WHERE table_name = '#'")).isEqualTo("null");
+    assertThat(one.run("UPSERT INTO # VALUES (1, 'a', 9)")).isEqualTo("1");
+  }
+
   @Test
   void anEnumCountsInItsOwnOrder() throws SQLException {
     one.run("CREATE TYPE #_state AS ENUM ('BOOKED', 'SHIPPED', 'DELIVERED')");

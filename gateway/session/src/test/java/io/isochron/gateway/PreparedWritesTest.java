@@ -103,4 +103,45 @@ class PreparedWritesTest extends GatewayTest {
     one.refuses(SqlState.NOT_PERMITTED, "COMMIT");
     assertThat(two.rows()).isEqualTo("1,a,10;2,b,20;3,c,31");
   }
+
+  @Test
+  void theyCanCompareATableWithWhatItWasBeforeTheWrite() throws SQLException {
+    String shrinkage =
+        "SELECT count(*) FROM # HAVING count(*) < 0.9 * (SELECT count(*) FROM # FOR SYSTEM_TIME AS OF DELTA read_delta())";
+    assertThat(one.run(shrinkage)).isEmpty();
+    part(begin(), 0).run("DELETE FROM # WHERE id = 1");
+    one.run("SELECT prepare_write()");
+    assertThat(one.run("DECLARE c CURSOR FOR " + shrinkage + "; FETCH 9 FROM c")).isEqualTo("1");
+    one.run("COMMIT");
+    assertThat(one.run(shrinkage)).isEmpty();
+  }
+
+  @Test
+  void aReadAsOfReadDeltaFollowsItsTransaction() throws SQLException {
+    String query = "SELECT * FROM # FOR SYSTEM_TIME AS OF DELTA read_delta() t WHERE id = 1";
+    for (int n = 0; n < 8; n++) {
+      one.run("UPDATE # SET n = " + n);
+      assertThat(two.run(query)).isEqualTo("1,a," + n);
+    }
+    assertThat(one.run("BEGIN; " + query)).isEqualTo("1,a,7");
+    two.run("UPDATE # SET n = 8; ALTER TABLE # DROP name");
+    assertThat(one.run(query)).isEqualTo("1,a,7");
+    assertThat(one.run("SELECT n FROM # WHERE id = 1")).isEqualTo("7");
+    assertThat(one.run("COMMIT; " + query)).isEqualTo("1,8");
+    assertThat(one.run("SET delta = " + loaded + "; " + query)).isEqualTo("1,a,10");
+    two.refuses(SqlState.NOT_SUPPORTED, "CREATE VIEW #v AS " + query);
+    two.refuses(SqlState.NOT_SUPPORTED, "CREATE MATERIALIZED VIEW #v AS " + query);
+  }
+
+  @Test
+  void itsRowsAreCountedInSysTablesForItAlone() throws SQLException {
+    String count = "SELECT row_count FROM sys.tables WHERE table_name = '#'";
+    Sql neighbour = open(0, "");
+    assertThat(neighbour.run(count)).isEqualTo("2");
+    part(begin(), 0).run("DELETE FROM # WHERE id = 1");
+    one.run("SELECT prepare_write()");
+    assertThat(one.run(count)).isEqualTo("1");
+    assertThat(neighbour.run(count)).isEqualTo("2");
+    assertThat(one.run("ROLLBACK; " + count)).isEqualTo("2");
+  }
 }

@@ -2,11 +2,14 @@ package io.isochron.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.state.Node;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import io.isochron.testkit.feeding.Feeder;
+import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Clients check their loads and send late rows under faults. Replay a failure with {@code
@@ -61,5 +65,42 @@ class SafeLoadsTest {
           }
         });
     clients.forEach(client -> ReshapingTest.eventually(sessions, clock, client::auditEngines));
+  }
+
+  @ParameterizedTest(name = "crashed: {0}")
+  @ValueSource(booleans = {false, true})
+  void tablesAreListedSoonThoughNoEngineAnswers(boolean crashes) {
+    SimWorld world = new SimWorld(1);
+    SimCluster cluster = new SimCluster(world, Plant.NONE);
+    world.run(
+        Duration.ofHours(1),
+        clock -> {
+          cluster.nodes.forEach(cluster::start);
+          RetryingTask.repeat(clock, "heartbeats", Duration.ofMillis(200), cluster.log::tick);
+          SqlClient sql = new SqlClient(new Sessions(cluster, clock, new Ledger()));
+          int tables = 40;
+          for (int i = 0; i < tables; i++) {
+            sql.run(
+                "SET max_wait = '1min'; CREATE TABLE t"
+                    + i
+                    + " (k INTEGER PRIMARY KEY) WITH (shards = 2)");
+            sql.run(
+                "SET max_wait = '1min'; UPSERT INTO t" + i + " SELECT generate_series(1, 2000)");
+          }
+          clock.sleep(Duration.ofSeconds(5));
+          for (SimNode node : cluster.withRole(Node::isEngine)) {
+            if (crashes) {
+              node.crash(SimDisk.Crash.PROCESS);
+            } else {
+              node.process.pause();
+            }
+          }
+          long began = clock.nanoTime();
+          assertThat(
+                  sql.run(
+                      "SELECT count(*) - count(row_count) FROM (SELECT * FROM sys.tables) t WHERE coalesce(hot_bytes, 0) >= 0"))
+              .containsExactly(Integer.toString(tables));
+          assertThat(Duration.ofNanos(clock.nanoTime() - began)).isLessThan(Duration.ofSeconds(10));
+        });
   }
 }

@@ -239,7 +239,8 @@ final class LoadCommand {
       throw misuse(
           "--tables takes its tables and files from its folder, and goes with neither --watch nor --columns");
     }
-    if (watched != null && (operands.size() != 1 || deltaBytes > 0)) {
+    if (watched != null
+        && (operands.size() != 1 || operands.getFirst().isEmpty() || deltaBytes > 0)) {
       throw misuse("--watch takes a table, and neither files nor --delta-size");
     }
     if (watched != null && isDryRun) {

@@ -33,6 +33,7 @@ class LoadCommandTest {
   @Test
   void aMistakeIsNamed() {
     assertThatThrownBy(() -> parse("t")).hasMessageContaining("at least one file");
+    assertThatThrownBy(() -> parse("", "--watch", "in")).hasMessageContaining("takes a table");
     assertThatThrownBy(() -> parse("t", "f", "--label"))
         .hasMessageContaining("--label needs a value");
     assertThatThrownBy(() -> parse("t", "f", "--no-header=false"))

@@ -2,6 +2,7 @@ package io.isochron.coordinator.capacity;
 
 import io.isochron.catalog.Loads;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.HealthCalls;
 import java.util.HashMap;
@@ -80,5 +81,11 @@ public final class SizeSurvey implements Loads.Weights {
         .filter(it -> it.getKey().table == table)
         .mapToLong(it -> it.getValue().getSum())
         .sum();
+  }
+
+  /** Whether some holder of each of a table's shards has answered. */
+  public boolean hasHeardOfEveryShard(Table table) {
+    return table.shards().stream()
+        .allMatch(shard -> shard.holders().stream().anyMatch(byNode::containsKey));
   }
 }

@@ -62,7 +62,7 @@ final class Rebuild {
                 constraints,
                 old.shards(),
                 old.fillings(),
-                0)
+                key.columns().contains(old.newerBy()) ? 0 : old.newerBy())
             .withColumns(columns),
         Map.of(),
         false);

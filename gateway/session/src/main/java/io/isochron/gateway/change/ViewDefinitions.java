@@ -102,6 +102,9 @@ public final class ViewDefinitions {
               for (Operand argument : reference.arguments()) {
                 if (argument instanceof Operand.Tag(String tag)) {
                   tags.put(tag, snapshot.state().tag(tag).delta());
+                } else if (argument instanceof Operand.ReadDelta) {
+                  throw SqlState.NOT_SUPPORTED.error(
+                      "a view cannot read a table AS OF DELTA read_delta(); name the table alone");
                 }
               }
               if (relation instanceof Tables.Stored table && reference.isLatest()) {

@@ -31,7 +31,7 @@ public final class HiddenKeys {
             others,
             schema.shards(),
             schema.fillings(),
-            0)
+            schema.newerBy())
         .withDefault(
             key,
             null,

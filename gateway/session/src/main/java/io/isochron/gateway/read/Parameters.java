@@ -31,6 +31,8 @@ public record Parameters(List<DataType> types, Vector[] values) {
       case Operand.Tag(String tag) -> {
         return state.tag(tag).delta();
       }
+      case Operand.ReadDelta _ ->
+          throw new IllegalStateException("only a snapshot knows its delta");
       case Operand.Literal(String literal) -> text.write(literal.getBytes(UTF_8));
       case Operand.Parameter(int index) -> {
         if (get(index).isNull(0)) {

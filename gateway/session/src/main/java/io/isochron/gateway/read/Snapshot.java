@@ -266,6 +266,9 @@ public final class Snapshot implements Tables {
   }
 
   private long evaluate(Operand operand, DataType type) {
+    if (operand instanceof Operand.ReadDelta) {
+      return delta();
+    }
     return operand instanceof Operand.Tag(String tag)
         ? taggedDelta(tag)
         : (parameters == null ? Parameters.NONE : parameters)

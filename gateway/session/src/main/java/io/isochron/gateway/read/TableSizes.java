@@ -10,6 +10,8 @@ import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.capacity.SizeSurvey;
 import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.coordinator.read.RowCounts;
+import io.isochron.coordinator.write.StagedRows;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -23,10 +25,14 @@ import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.Transaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +45,6 @@ final class TableSizes {
 
   private final SessionState session;
   private final CatalogState state;
-  private volatile Duration patience = PATIENCE;
   private @Nullable SizeSurvey survey;
 
   /** The state is a committed one. */
@@ -48,7 +53,10 @@ final class TableSizes {
     this.state = state;
   }
 
-  /** By id, the committed rows of those tables that the user may read, and whose copies answer. */
+  /**
+   * By id, the rows of those tables that the user may read, and whose copies answer. They are the
+   * committed ones, or those that the session's prepared write would leave.
+   */
   Map<Integer, Long> rowsOf(List<Table> tables, Rights rights) {
     Map<Integer, Long> counts = new ConcurrentHashMap<>();
     List<Table> readable =
@@ -56,26 +64,66 @@ final class TableSizes {
             .flatMap(it -> Stream.ofNullable(state.tables().get(it.id())))
             .filter(it -> rights.has(Right.SELECT, Securable.table(it.id())))
             .toList();
+    Transaction transaction = session.transaction();
+    for (Table table : readable) {
+      if (transaction.isPrepared() && transaction.hasOwnChanges(table.id())) {
+        // A check would pass on a NULL, so this count waits and fails as any query does.
+        try (StagedRows staged = session.stagedRows(table)) {
+          TableAccess committed = access(table, session.settings().maxWait());
+          counts.put(table.id(), count(table, new OverlaidTable(committed, staged)));
+        }
+      }
+    }
+    Predicate<Table> isWorthAsking = _ -> true;
+    int failedRounds = 0;
+    for (List<Table> some :
+        readable.stream()
+            .filter(it -> !counts.containsKey(it.id()))
+            .gather(Gatherers.windowFixed(TABLES_AT_ONCE))
+            .toList()) {
+      if (!countCommitted(some, isWorthAsking, counts)) {
+        // Each round may wait for silent nodes, and there may be thousands of tables.
+        isWorthAsking = ++failedRounds == 1 ? survey()::hasHeardOfEveryShard : _ -> false;
+      }
+    }
+    return counts;
+  }
+
+  /** Returns whether all that it asked for have answered. */
+  private boolean countCommitted(
+      List<Table> tables, Predicate<Table> isWorthAsking, Map<Integer, Long> counts) {
+    RowCounts known = session.cluster().progress().rowCounts();
+    AtomicBoolean haveAnswered = new AtomicBoolean(true);
     Futures.inParallel(
         session.cluster().scheduler(),
-        readable,
+        tables,
         TABLES_AT_ONCE,
         table -> {
           try {
-            counts.put(
-                table.id(),
-                session.cluster().progress().rowCounts().of(table, state, () -> count(table)));
+            Long rows = known.of(table);
+            if (rows == null && isWorthAsking.test(table)) {
+              rows = count(table, access(table, PATIENCE));
+              known.note(table, rows, state);
+            }
+            if (rows != null) {
+              counts.put(table.id(), rows);
+            }
           } catch (IsochronException e) {
             if (e.state() != SqlState.UNAVAILABLE) {
               throw e;
             }
-            patience = Duration.ZERO;
+            haveAnswered.set(false);
           }
         });
-    return counts;
+    return haveAnswered.get();
   }
 
-  private long count(Table table) {
+  private TableAccess access(Table table, Duration wait) {
+    return new TableAccess(
+        session, table, state.lastDelta(), state.lastDelta(), new ReadOptions(null, wait));
+  }
+
+  private long count(Table table, OpenTable opened) {
     Plan scan =
         new Plan.TableScan(TableRef.current(table.id(), table.name(), table.schema()), List.of());
     AggregateCall count = Functions.aggregate("count", List.of(), false, Expr.Literal.TRUE);
@@ -88,12 +136,7 @@ final class TableSizes {
             OwnChanges.none(session)) {
           @Override
           public OpenTable open(TableRef reference, long[] arguments) {
-            return new TableAccess(
-                session,
-                table,
-                state.lastDelta(),
-                state.lastDelta(),
-                new ReadOptions(null, patience));
+            return opened;
           }
         };
     try (RowCursor rows =
@@ -104,8 +147,12 @@ final class TableSizes {
 
   /** What all its copies take, with their hot history, on the nodes that answer. */
   long hotBytesOf(LogicalTable table) {
-    SizeSurvey sizes = survey == null ? session.cluster().progress().sizes(state) : survey;
-    survey = sizes;
+    SizeSurvey sizes = survey();
     return table.generations().stream().mapToLong(it -> sizes.bytesOfAllCopies(it.id())).sum();
+  }
+
+  private SizeSurvey survey() {
+    survey = survey == null ? session.cluster().progress().sizes(state) : survey;
+    return survey;
   }
 }

@@ -199,7 +199,14 @@ final class TableBinder {
     DataType type = period == Period.AS_OF_TIME ? DataType.TIMESTAMPTZ : DataType.BIGINT;
     ExprBinder binder = new ExprBinder(queries, Scope.EMPTY, "FOR SYSTEM_TIME");
     List<Operand> operands =
-        new ArrayList<>(arguments.stream().map(it -> operand(it, type)).toList());
+        new ArrayList<>(
+            arguments.stream()
+                .map(
+                    it ->
+                        period == Period.AS_OF_DELTA && isReadDelta(it)
+                            ? new Operand.ReadDelta()
+                            : operand(it, type))
+                .toList());
     List<Expr> values = new ArrayList<>();
     for (int i = 0; i < operands.size(); i++) {
       // A plan outlives a tag, which may then be made anew for another delta.
@@ -317,6 +324,12 @@ final class TableBinder {
     ByteSink text = new ByteSink();
     ValueFormats.text(instant.type(), ZoneOffset.UTC).write(instant.toVector(), 0, text);
     return new Operand.Literal(new String(text.toArray(), UTF_8));
+  }
+
+  private static boolean isReadDelta(SqlNode node) {
+    return node instanceof SqlCall call
+        && call.operandCount() == 0
+        && call.getOperator().getName().equals(SessionFunction.READ_DELTA.sqlName());
   }
 
   /** Columns are resolved at this delta, so it must be known without running anything. */

@@ -10,6 +10,9 @@ public sealed interface Operand {
   /** The name of a tag, for its delta. */
   record Tag(String name) implements Operand {}
 
+  /** The delta that the statement reads, as {@code read_delta()} gives it. */
+  record ReadDelta() implements Operand {}
+
   /** A delta as a literal: its number, or else the name of a tag. */
   static Operand delta(Token token) {
     return token.kind() == Token.Kind.NUMBER || token.text().matches("\\s*[-+]?\\d+\\s*")

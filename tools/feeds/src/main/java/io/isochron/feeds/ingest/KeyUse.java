@@ -99,6 +99,11 @@ final class KeyUse {
     return line;
   }
 
+  /** Whether the source has left some values out of the row that the key has now. */
+  boolean lacksValues() {
+    return !rows.isEmpty() && rows.getLast().unlogged() != null;
+  }
+
   /** Whether the key is as it was before the transaction's first create. */
   boolean isUndone() {
     return rows.isEmpty() && old != null;

@@ -132,6 +132,14 @@ record Line(
         event);
   }
 
+  /** An upsert after a delete of its key, so that the table's {@code newer_by} cannot stop it. */
+  Line afterDelete() {
+    byte[] both = Arrays.copyOf(csv, 2 * csv.length);
+    System.arraycopy(csv, 0, both, csv.length, csv.length);
+    both[csv.length - 2] = '1'; // The last field is sys_op.
+    return writing(columns, both);
+  }
+
   boolean beginsAnotherSnapshot() {
     return event != null && event.kind() == RowEvent.Kind.ANOTHER_SNAPSHOT;
   }

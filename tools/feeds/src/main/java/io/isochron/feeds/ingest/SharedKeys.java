@@ -156,6 +156,16 @@ final class SharedKeys {
       return Line.passing(line.partition(), line.offset());
     }
     Line written = use.take(line);
+    // The row that stays is no version of the one that goes, so it cannot be late for it.
+    if (event.kind() == RowEvent.Kind.DELETE
+        && written.effect() == Line.Effect.UPSERT
+        && written.hasRow()
+        && batch.hasNewerBy()) {
+      if (use.lacksValues()) {
+        throw refusal("the source has not logged all of the second");
+      }
+      written = written.afterDelete();
+    }
     if (!use.isUndone()) {
       transaction.put(line, event, use);
     }
@@ -235,6 +245,7 @@ final class SharedKeys {
     private final List<Integer> cuts = new ArrayList<>(List.of(0));
     private @Nullable Set<String> present;
     private boolean isReadable;
+    private @Nullable Boolean hasNewerBy;
 
     private record Create(int place, @Nullable Placed before) {}
 
@@ -311,6 +322,13 @@ final class SharedKeys {
         present = new HashSet<>(oldRows.present(List.copyOf(brief)));
       }
       return present.contains(key);
+    }
+
+    boolean hasNewerBy() throws SQLException {
+      if (hasNewerBy == null) {
+        hasNewerBy = oldRows.link().retrying(oldRows.table()::hasNewerBy);
+      }
+      return hasNewerBy;
     }
 
     void requireReadable() throws SQLException {

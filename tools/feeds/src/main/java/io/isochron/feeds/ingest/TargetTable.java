@@ -71,6 +71,21 @@ record TargetTable(
         .equals("t");
   }
 
+  boolean hasNewerBy(WireConnection connection) throws SQLException {
+    // A gateway of format 4 has no such column.
+    return connection.describe("SELECT * FROM sys.tables").stream()
+            .anyMatch(it -> it.name().equals("newer_by"))
+        && !connection
+            .run(
+                """
+                SELECT 1 FROM sys.tables, pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                WHERE newer_by IS NOT NULL AND c.oid = %s::regclass
+                  AND table_name = CASE nspname WHEN 'public' THEN relname ELSE nspname || '.' || relname END
+                """
+                    .formatted(Sql.literal(sqlName)))
+            .isEmpty();
+  }
+
   /** Whether its name still means this table, with these columns and keys. */
   boolean isCurrent(WireConnection connection) throws SQLException {
     return equals(describe(connection, sqlName));

@@ -1,7 +1,16 @@
 package io.isochron.loader.load;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.isochron.config.TextFiles;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,13 +29,32 @@ public record Check(String place, String query) {
 
   /** The queries of a file, of which there is at least one. */
   public static List<Check> read(Path file) {
-    return parse(file.toString(), TextFiles.read(file));
+    try {
+      byte[] bytes = Files.readAllBytes(file);
+      // PowerShell, and Notepad's "Unicode", write UTF-16 with a mark.
+      int mark = bytes.length < 2 ? 0 : ByteBuffer.wrap(bytes).getChar();
+      Charset encoding = mark == 0xFFFE || mark == 0xFEFF ? UTF_16 : UTF_8;
+      return parse(
+          file.toString(), encoding.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+    } catch (CharacterCodingException e) {
+      throw notText(file.toString());
+    } catch (IOException e) {
+      throw TextFiles.failure("read", file, e);
+    }
+  }
+
+  private static IsochronException notText(String file) {
+    return SqlState.INVALID_PARAMETER.error(
+        file + " is not text in UTF-8, or in UTF-16 with a byte order mark; save it as UTF-8");
   }
 
   static List<Check> parse(String file, String text) {
+    if (text.indexOf('\0') >= 0) {
+      throw notText(file); // The protocol would end a query there.
+    }
     List<Check> checks = new ArrayList<>();
     int start = -1;
-    for (int at = text.startsWith("\uFEFF") ? 1 : 0; at <= text.length(); ) {
+    for (int at = 0; at <= text.length(); ) {
       if (at == text.length() || text.charAt(at) == ';') {
         if (start >= 0) {
           checks.add(of(placeOf(file, text, start), text.substring(start, at)));
@@ -35,8 +63,10 @@ public record Check(String place, String query) {
         at++;
         continue;
       }
+      // Files that were joined into one have a byte order mark each.
       boolean isBlank =
           Character.isWhitespace(text.charAt(at))
+              || text.charAt(at) == '\uFEFF'
               || text.startsWith("--", at)
               || text.startsWith("/*", at);
       start = start < 0 && !isBlank ? at : start;

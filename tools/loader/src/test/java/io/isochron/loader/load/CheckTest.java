@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.core.error.IsochronException;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +36,7 @@ class CheckTest {
         "SELECT 1; COMMIT",
         "DELETE FROM t",
         "\\set x 1",
+        "SELECT 1 WHERE false\0 OR true",
         "SELECT 'a",
         "SELECT 1 /* a",
         "SELECT $$a"
@@ -39,5 +45,27 @@ class CheckTest {
     assertThatThrownBy(() -> Check.parse("c.sql", text))
         .isInstanceOf(IsochronException.class)
         .hasMessageStartingWith("c.sql");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+  void filesFromWindowsAreReadAlsoWhenJoined(String encoding, @TempDir Path folder)
+      throws IOException {
+    Path file = folder.resolve("c.sql");
+    Files.writeString(
+        file, "\uFEFFSELECT 'Köln';\r\n\uFEFF-- next\r\nSELECT 2\r\n", Charset.forName(encoding));
+    assertThat(Check.read(file))
+        .containsExactly(
+            new Check(file + ", line 1", "SELECT 'Köln'"),
+            new Check(file + ", line 3", "SELECT 2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ISO-8859-1", "UTF-16LE", "UTF-32"})
+  void anEncodingThatNothingMarksIsNotGuessed(String encoding, @TempDir Path folder)
+      throws IOException {
+    Path file =
+        Files.writeString(folder.resolve("c.sql"), "SELECT 'Köln'", Charset.forName(encoding));
+    assertThatThrownBy(() -> Check.read(file)).hasMessageEndingWith("save it as UTF-8");
   }
 }
