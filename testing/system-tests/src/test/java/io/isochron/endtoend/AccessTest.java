@@ -152,6 +152,8 @@ class AccessTest extends OnCluster {
       keeper ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA #
       keeper CREATE TAG kept FOR TABLE t
       keeper DROP TAG kept
+      keeper CREATE TAG closed FOR TABLE sealable SEALED
+      reader VERIFY TAG closed
       chief  CREATE TAG everything
       chief  DROP TAG everything
       keeper ALTER TABLE t TRUNCATE HISTORY BEFORE DELTA #
@@ -202,14 +204,15 @@ class AccessTest extends OnCluster {
             "CREATE TABLE t (id INT PRIMARY KEY, n INT)",
             "CREATE TABLE gone (id INT PRIMARY KEY)",
             "CREATE TABLE common (id INT PRIMARY KEY)",
+            "CREATE TABLE sealable (id INT PRIMARY KEY)",
             "CREATE VIEW v AS SELECT id FROM t",
             "INSERT INTO t VALUES (1, 10)");
     String time = first.rows("SELECT max(committed_at) FROM sys.deltas").getFirst();
     first.run(
         "GRANT ALL ON common TO PUBLIC",
-        "GRANT SELECT ON t, gone, v TO reader, writer",
+        "GRANT SELECT ON t, gone, v, sealable TO reader, writer",
         "GRANT WRITE ON t, gone TO writer",
-        "GRANT OWNER ON t, gone, v TO keeper",
+        "GRANT OWNER ON t, gone, v, sealable TO keeper",
         "GRANT CREATE ON SCHEMA public TO keeper",
         "ALTER USER chief SUPERUSER",
         "DROP TABLE gone");
