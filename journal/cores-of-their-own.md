@@ -62,8 +62,20 @@ The first full runs, of ten deltas into 50 million rows, each ran once:
 | With, on the same host when calmer | 1.9 to 3.1 | 3.6 to 6.8 |
 | With, and messages of 768 KB | 1.8 to 2.4, and 5.3 in the tenth | 3.0 to 4.4 |
 
-**The write pays about a tenth:** bulk work has 16 of the 24 cores, where it had 17.5, and is interrupted less. The goal for the write is stated with the read goal met, so we chose the reads.
-Polling in the gateway alone would be the choice for a quicker write. The trials' code is on the branch `trial-polling`.
+Four more hosts gave these, with the [new pacing of upkeep](upkeep-without-floods.md) unless it says otherwise. Runs that lost over 5% of their time are left out; in those reads ran away by seconds, with and without.
+
+| One run each | A delta: median, worst, s | p99: median, worst delta, ms |
+| --- | --- | --- |
+| Before both changes (5a460f46) | 3.2, 4.1 | 3.8, 5.7 |
+| No cores of their own, on the same host | 3.3, 4.3 | 3.7, 5.2 |
+| Only the gateway's loop, on the same host | 3.6, 4.3 | 3.0, 3.9 |
+| Both loops, on other hosts that took 1 to 3% | 4.1, 6.0; 4.4, 4.8; 4.0, 4.8 | 2.2, 66; 2.0, 2.5; 2.8, 6.3 |
+| Both loops, and bulk work in the ordinary class | 3.5, 4.6 | 5.0, 6.8 |
+
+So the gateway's core alone did not make the write quicker, as the short trials had suggested, and the idle class is still needed; we suspect for a busy gateway's second loop.
+
+**The write pays a tenth to a quarter:** bulk work has 16 of the 24 cores, where it had 17.5, and is interrupted less. The goal for the write is stated with the read goal met, so we chose the reads.
+The trials' code is on the branch `trial-polling`.
 
 With the loops on their own cores, four changes to the write were tried in one cluster, four deltas each: pieces of 32 MB in the loader, messages of 1 MB, echoes only behind a half-full window, and no pacing of clients.
 None showed beside the noise. A delta's time followed the upkeep that ran during it: 2.7 to 3.1 s beside under 3 CPU-seconds, and 4.0 to 4.5 beside 10. All four were dropped.
