@@ -337,3 +337,6 @@ The other 59, mostly of feeds, standbys and real servers, last ran on earlier co
 - [nextval ran too often or too seldom in four places](bugs/draws-differ-in-four-places.md)
 - [sys.tables began at the last rebuild](bugs/sys-tables-forgets-history-before-rebuild.md)
 - [await_applied passed over a copy that was never built](bugs/await-applied-passes-over-a-copy.md)
+- [A read of an old delta missed rows while its copy was given its history](bugs/read-overtaken-by-late-history.md)
+- [History that was added late doubled versions](bugs/late-history-doubled-versions.md)
+- [A copy that was built from the other family witnessed a seal](bugs/hurried-copy-witnessed-a-seal.md)

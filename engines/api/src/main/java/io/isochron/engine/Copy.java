@@ -205,8 +205,9 @@ public interface Copy extends AutoCloseable {
   void dropHistory(long floor);
 
   /**
-   * Lowers the history floor, if the engine {@linkplain Engine#addsHistory can}. Any other call but
-   * {@link #dropHistory} may overlap this one. It is durable with the next checkpoint.
+   * Lowers the history floor, if the engine {@linkplain Engine#addsHistory can}. The copy was
+   * restored, and has had no {@link #dropHistory} since. Any other call may overlap this one. It is
+   * durable with the next checkpoint.
    *
    * @param ended every version that ended after the new floor and by the present one, ordered by
    *     key and then by SYS_FROM

@@ -260,7 +260,7 @@ class HurriedCopiesTest {
     scene.hostEngine = engine -> engine;
   }
 
-  private static void loseInMidWrite(Scene scene, String node) {
+  static void loseInMidWrite(Scene scene, String node) {
     scene.node(node).process.pause();
     scene.upsert(KEYS.subList(0, 10), 10);
   }
@@ -296,11 +296,11 @@ class HurriedCopiesTest {
     }
   }
 
-  private static String heirOf(String node) {
+  static String heirOf(String node) {
     return node.endsWith("1") ? node.replace('1', '2') : node.replace('2', '1');
   }
 
-  private static Shard shard(Scene scene) {
+  static Shard shard(Scene scene) {
     return scene.table().shards().getFirst();
   }
 }

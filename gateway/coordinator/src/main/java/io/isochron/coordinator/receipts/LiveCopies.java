@@ -27,7 +27,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -169,7 +171,7 @@ public final class LiveCopies {
               .toList();
       List<Backfill> backfills = generation.backfillsAt(scan.last());
       if (isSealing) {
-        requireAgreement(generation, routes, scan, new Program.Sum(backfills));
+        routes = agreed(generation, routes, scan, new Program.Sum(backfills));
       }
       Program program = new Program.Versions(backfills, Program.Needs.ENDS);
       List<BatchCursor> shards = new ArrayList<>();
@@ -191,8 +193,12 @@ public final class LiveCopies {
     return new Route(new CopyId(table.id(), shard), needed, eligible, Route.FOR_SCANS, maxWait);
   }
 
-  /** Compares each copy that is about to be read with one of another family, if one is up. */
-  private void requireAgreement(Table table, List<Route> routes, Scan ordered, Program sum) {
+  /**
+   * Compares a copy on each route with one of another family, if one is up. Returns routes to those
+   * copies, since another may have refused to be compared.
+   */
+  private List<Route> agreed(Table table, List<Route> routes, Scan ordered, Program sum) {
+    Map<CopyId, Predicate<Node>> compared = new ConcurrentHashMap<>();
     Scan scan =
         new Scan(
             ordered.first(),
@@ -208,6 +214,7 @@ public final class LiveCopies {
         SHARDS_AT_ONCE,
         route -> {
           Answer first = ask(route, scan, sum);
+          compared.put(route.copy(), nthOr(List.of(first.node), 0, route.copy()));
           Predicate<Node> isWitness =
               it -> it.up() && !Families.areKin(it.role(), first.node.role());
           if (Peers.holders(peers.catalog().state(), route.copy()).stream().anyMatch(isWitness)) {
@@ -228,6 +235,9 @@ public final class LiveCopies {
             }
           }
         });
+    return routes.stream()
+        .map(it -> route(table, it.copy().shard(), scan, requireNonNull(compared.get(it.copy()))))
+        .toList();
   }
 
   private record Answer(Node node, Octets sum) {}

@@ -215,6 +215,7 @@ public final class ColdHistory {
   public static BatchCursor scanHot(CopyHandle handle, Scan scan, LongConsumer memory) {
     BatchCursor rows = () -> null;
     try {
+      handle.requireHistory(scan.first());
       rows = handle.copy().scan(scan, memory);
       handle.requireHistory(scan.first());
       return translating(rows, handle::screen);

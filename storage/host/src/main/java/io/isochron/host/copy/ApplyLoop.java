@@ -60,6 +60,10 @@ final class ApplyLoop {
   private final Completion completion;
   private Deadline nextLook;
   private boolean hasNotedDispute;
+
+  /** Whether the copy that is to be rebuilt has applied nothing. */
+  private boolean isEmpty;
+
   private HistoryHolds.@Nullable Held held;
 
   /** From the change that the copy was last rebuilt as of, to the delta before the shard's next. */
@@ -182,8 +186,9 @@ final class ApplyLoop {
 
   private void rebuild(HealthCalls.Condition reason) {
     try {
-      slot.serve(context.rebuilds().rebuild(id, reason, this::tableToRebuild));
+      slot.serve(context.rebuilds().rebuild(id, reason, isEmpty, this::tableToRebuild));
       hasNotedDispute = false;
+      isEmpty = false;
       upkeep.soon();
     } catch (IsochronException e) {
       if (e.state() != SqlState.UNAVAILABLE || !isWholeAfterAll()) {
@@ -225,6 +230,7 @@ final class ApplyLoop {
     long level = applied > 0 && applied == lull.lastChange ? lull.through : applied;
     if (!new CatchUp(context, id, slot, upkeep).from(level)) {
       LOG.info("copy {} is at delta {}, and has to be rebuilt", id, applied);
+      isEmpty = applied == 0;
       slot.withdraw(HealthCalls.Condition.REBUILDING);
     }
   }

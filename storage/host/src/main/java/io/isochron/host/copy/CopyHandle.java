@@ -51,12 +51,13 @@ public final class CopyHandle implements AutoCloseable {
   }
 
   /**
-   * Call this after reading the engine at a delta, since its floor rises before any version goes.
-   * The refusal has the read sent again, which then finds where that history went.
+   * Call this before and after reading the engine at a delta: its floor rises before any version
+   * goes, and falls after they have been added. The refusal has the read sent again, which then
+   * finds where that history is.
    */
   public void requireHistory(long delta) {
     if (delta < copy.historyFloor()) {
-      throw SqlState.UNAVAILABLE.error("its copy has just dropped the history of delta " + delta);
+      throw SqlState.UNAVAILABLE.error("its copy lacks the history of delta " + delta);
     }
   }
 

@@ -57,7 +57,10 @@ final class MissingHistory {
                   context
                       .rebuilds()
                       .rebuild(
-                          id, HealthCalls.Condition.REBUILDING, () -> context.tableToApply(id))));
+                          id,
+                          HealthCalls.Condition.REBUILDING,
+                          false,
+                          () -> context.tableToApply(id))));
       upkeep.soon();
     } catch (IsochronException e) {
       LOG.warn("copy {} goes on without its older versions for now: {}", id, e.getMessage());

@@ -115,8 +115,14 @@ public final class Rebuilds {
     LOG.warn("what copy {} held is kept until you delete {}", id, kept);
   }
 
-  /** Waits for its turn, and only then looks at the table, which may have moved on meanwhile. */
-  Copy rebuild(CopyId id, HealthCalls.Condition reason, Supplier<@Nullable Table> placed) {
+  /**
+   * Waits for its turn, and only then looks at the table, which may have moved on meanwhile.
+   *
+   * @param isEmpty only such a copy is hurried. Any other would stay behind as provisional if the
+   *     rebuild failed, and be given versions that its files still hold.
+   */
+  Copy rebuild(
+      CopyId id, HealthCalls.Condition reason, boolean isEmpty, Supplier<@Nullable Table> placed) {
     if (reason == HealthCalls.Condition.FENCED) {
       String name = marks(id).stream().findFirst().orElse(id + DAMAGED);
       scheduler.run(Scheduler.Pool.SYNC, () -> mark(id, name));
@@ -125,10 +131,10 @@ public final class Rebuilds {
     if (disputed) {
       keepDisputed(id);
     }
-    return sources.inTurn(() -> rebuild(id, placed.get(), disputed));
+    return sources.inTurn(() -> rebuild(id, placed.get(), disputed, isEmpty));
   }
 
-  private Copy rebuild(CopyId id, @Nullable Table table, boolean disputed) {
+  private Copy rebuild(CopyId id, @Nullable Table table, boolean disputed, boolean isEmpty) {
     if (table == null) {
       throw SqlState.UNAVAILABLE.error("it has been moved elsewhere");
     }
@@ -138,7 +144,7 @@ public final class Rebuilds {
         seeds.exists(id)
             ? new PeerVersions.Reach(table.droppable(id.shard()), _ -> true)
             : sources.reachOfNewCopy(id, table);
-    if (!disputed && isWorthHurrying(id, table)) {
+    if (isEmpty && !disputed && isWorthHurrying(id, table)) {
       return rebuildLatest(id, table);
     }
     return rebuild(id, table, delta, disputed, reach);

@@ -94,14 +94,9 @@ final class Upkeep {
     Locks.holding(adding, () -> alone(action));
   }
 
-  /** Runs long work that holds up only {@link #excluding}. The copy's floor stays as it is. */
+  /** Runs long work that holds up only {@link #excluding}. */
   void beside(Runnable work) {
-    Locks.holding(
-        adding,
-        () -> {
-          alone(() -> {}); // A call that is under way may still raise it.
-          work.run();
-        });
+    Locks.holding(adding, work);
   }
 
   /** Runs an upkeep call on this thread. */
@@ -191,12 +186,13 @@ final class Upkeep {
   }
 
   private void dropHistory(Table table, Copy copy, long allowed) {
+    // Dropped versions stay until a merge, and would then lie beside the history that is added.
+    if (context.rebuilds().isProvisional(id)) {
+      return;
+    }
     long floor = Math.min(allowed, witness.droppable(table, copy));
     // A copy that has not applied the floor is about to be rebuilt.
-    if (floor > copy.historyFloor()
-        && floor <= copy.applied()
-        && !floorRests
-        && !adding.isLocked()) {
+    if (floor > copy.historyFloor() && floor <= copy.applied() && !floorRests) {
       copy.dropHistory(floor);
       restFloor(context.engine().floorPause());
     }

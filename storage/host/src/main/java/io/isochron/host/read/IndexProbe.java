@@ -38,6 +38,7 @@ final class IndexProbe {
       int[] wanted,
       RangeServer.Room room) {
     try {
+      handle.requireHistory(view.engineDelta());
       BytesVector listed = listed(handle, index, wanted, room.rows);
       if (listed == null && !handle.copy().hasIndex(index)) {
         throw SqlState.UNAVAILABLE.error("its copy has yet to build the index");

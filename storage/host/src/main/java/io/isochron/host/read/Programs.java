@@ -36,6 +36,13 @@ final class Programs {
         || program instanceof Program.Weigh;
   }
 
+  /** Whether a program's answer is taken as the word of its copy's family of engines. */
+  static boolean vouches(Program program) {
+    return movesHistory(program)
+        || program instanceof Program.Digest
+        || program instanceof Program.Sum;
+  }
+
   /** Roughly what a program takes while it waits. A join's small side may travel in it. */
   static long byteSize(Program program) {
     return program instanceof Program.Fragment fragment ? fragment.bytes().length : 0;

@@ -120,8 +120,7 @@ public final class ScanServer {
     boolean isCold = request.scan().first() < handle.copy().historyFloor() || moving;
     ScanMemory.Share share;
     try {
-      if ((moving || request.program() instanceof Program.Digest)
-          && copies.isProvisional(request.copy())) {
+      if (Programs.vouches(request.program()) && copies.isProvisional(request.copy())) {
         throw SqlState.UNAVAILABLE.error("its copy is too new to vouch for others");
       }
       if (applied < request.needed()) {
