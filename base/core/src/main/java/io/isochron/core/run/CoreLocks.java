@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
@@ -15,7 +14,8 @@ import java.util.Map;
 
 /**
  * Shows a machine's nodes which cores are claimed. A claim is a lock on that core's byte of an
- * empty file, so it ends with its process. One thread at a time.
+ * empty file, so it ends with its process. Where the system refuses a lock, the core is simply
+ * shared, which is no reason to stop a node. One thread at a time.
  */
 final class CoreLocks implements OwnCores.Claims {
   private final FileChannel file;
@@ -27,6 +27,10 @@ final class CoreLocks implements OwnCores.Claims {
     file = FileChannel.open(own.resolve("claims"), CREATE, READ, WRITE);
   }
 
+  CoreLocks(FileChannel file) {
+    this.file = file;
+  }
+
   @Override
   public boolean take(int core) {
     try {
@@ -35,8 +39,8 @@ final class CoreLocks implements OwnCores.Claims {
         held.put(core, lock);
       }
       return lock != null;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException refused) {
+      return false;
     }
   }
 
@@ -44,8 +48,8 @@ final class CoreLocks implements OwnCores.Claims {
   public void giveUp(int core) {
     try (var _ = held.remove(core)) {
       // Closing a lock releases it.
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException refused) {
+      // Other nodes then keep off the core until this one ends.
     }
   }
 
@@ -56,8 +60,8 @@ final class CoreLocks implements OwnCores.Claims {
     }
     try (FileLock trial = file.tryLock(core, 1, true)) {
       return trial == null;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException refused) {
+      return false;
     }
   }
 }

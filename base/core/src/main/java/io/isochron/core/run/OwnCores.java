@@ -84,6 +84,9 @@ public final class OwnCores {
   private BitSet rest;
   private double usedShare;
 
+  /** Whether the threads could not be listed last time, as when the process is out of files. */
+  private boolean owesPlacing;
+
   /** {@code loops} gives each loop's rank among those of the machine. Later ones may get none. */
   OwnCores(BitSet all, Map<Integer, Loop> loops, Claims claims, Threads threads, long now) {
     this.all = all;
@@ -142,7 +145,7 @@ public final class OwnCores {
     BitSet unclaimed = (BitSet) all.clone();
     claimable.stream().filter(claims::isTaken).forEach(unclaimed::clear);
     // A new thread has its starter's cores, which may be a loop's one.
-    if (hasChanged || hasCore() || !unclaimed.equals(rest)) {
+    if (hasChanged || owesPlacing || hasCore() || !unclaimed.equals(rest)) {
       rest = unclaimed;
       placeThreads();
       placeThreads(); // This pass finds those that were started during the first.
@@ -155,6 +158,7 @@ public final class OwnCores {
 
   private void placeThreads() {
     Set<Integer> ids = threads.ids();
+    owesPlacing = ids.isEmpty();
     placed.keySet().retainAll(ids);
     for (int thread : ids) {
       BitSet cores = coresOf(thread);

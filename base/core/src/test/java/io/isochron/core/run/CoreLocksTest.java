@@ -1,8 +1,12 @@
 package io.isochron.core.run;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,5 +49,17 @@ class CoreLocksTest {
     assertThat(locks.isTaken(3)).isFalse();
     assertThat(locks.take(3)).isTrue();
     assertThat(locks.isTaken(3)).isTrue();
+  }
+
+  @Test
+  void aLockThatTheSystemRefusesLeavesTheCoreShared(@TempDir Path folder) throws IOException {
+    FileChannel file = FileChannel.open(folder.resolve("claims"), CREATE, READ, WRITE);
+    CoreLocks locks = new CoreLocks(file);
+    assertThat(locks.take(0)).isTrue();
+    file.close();
+
+    locks.giveUp(0);
+    assertThat(locks.take(1)).isFalse();
+    assertThat(locks.isTaken(0)).isFalse();
   }
 }

@@ -147,6 +147,22 @@ class OwnCoresTest {
   }
 
   @Test
+  void threadsThatCouldNotBeListedAsACoreWasGivenUpGetItBackLater() {
+    reader.load = 0.3;
+    pass(1);
+    reader.threads.clear();
+    other.threads.clear();
+    reader.load = 0;
+    pass(3);
+    reader.threads.addAll(Set.of(LOOP, WORKER));
+    other.threads.addAll(Set.of(LOOP, WORKER));
+    pass(1);
+
+    assertThat(reader.cores.values()).containsOnly("{0, 1, 2, 3, 4, 5}");
+    assertThat(other.cores.values()).containsOnly("{0, 1, 2, 3, 4, 5}");
+  }
+
+  @Test
   void aLoopPollsInACrowdOrWhenNearlyFullAndPollingIsNotTakenForWork() {
     reader.load = 0.3;
     pass(5);
