@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Table t has a read lease and u has none. One gateway reads, and another writes. */
@@ -281,6 +282,55 @@ class ReadLeasesTest {
         () -> {
           cutReaderOff();
           timeOf(change);
+          assertRefused(BY_KEY, SqlState.UNAVAILABLE);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "ALTER TABLE t ADD FOREIGN KEY (k) REFERENCES u ON DELETE CASCADE | DELETE FROM u",
+        "UPSERT INTO u VALUES (0, 0); ALTER TABLE t ADD FOREIGN KEY (v) REFERENCES u ON DELETE SET NULL | DELETE FROM u WHERE k = 0",
+        "ALTER TABLE t ADD FOREIGN KEY (k) REFERENCES u | TRUNCATE u CASCADE",
+        "SELECT 1 | UPSERT INTO t SELECT g, 7 FROM generate_series(1, 60000) g",
+        "UPSERT INTO t VALUES (1, 5) | RESTORE TABLE t TO DELTA #",
+        "UPSERT INTO t VALUES (1, 5) | REVERT DELTA # + 1",
+        "SELECT 1 | ALTER TABLE t ALTER COLUMN v TYPE TEXT",
+        "SELECT 1 | ALTER TABLE t RENAME TO s; ALTER TABLE u RENAME TO t",
+        "ALTER TABLE t SET (shards = 2) | UPDATE t SET v = 9",
+        "CREATE USER ann; GRANT SELECT ON t TO ann | REVOKE SELECT ON t FROM ann",
+        "CREATE ROLE staff; CREATE USER ann; GRANT staff TO ann | REVOKE staff FROM ann",
+        "CREATE USER ann | DROP USER ann"
+      })
+  void norDoesOneThatWasTakenAfterTheChangeWasMadePossible(String before, String change) {
+    play(
+        () -> {
+          long delta = Long.parseLong(send("SELECT read_delta()").getFirst());
+          timeOf(before);
+          clock.sleep(LEASE.multipliedBy(3));
+          takeLease();
+          cutReaderOff();
+          assertThat(send(BY_KEY)).hasSize(1);
+          timeOf(change.replace("# + 1", "" + (delta + 1)).replace("#", "" + delta));
+          assertRefused(BY_KEY, SqlState.UNAVAILABLE);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET (read_lease = '10ms')", "RESET (read_lease)"})
+  void aLeaseThatIsCutShortAsItsLeaderDiesIsStillOutwaited(String change) {
+    play(
+        () -> {
+          cutReaderOff();
+          var altering = clock.spawn(() -> timeOf("ALTER TABLE t " + change));
+          clock.sleep(Duration.ofMillis(100));
+          String old = cluster.log.leader();
+          cluster.withRole(it -> it.name().equals(old)).getFirst().crash(SimDisk.Crash.PROCESS);
+          assertThat(send(BY_KEY)).containsExactly("0");
+          Futures.join(altering);
+          timeOf("UPSERT INTO t VALUES (1, 1)");
           assertRefused(BY_KEY, SqlState.UNAVAILABLE);
         });
   }
