@@ -26,7 +26,7 @@ public final class CopyWriter {
   /** The bytes that a value cannot hold bare. */
   private final boolean[] reserved = new boolean[256];
 
-  private final ByteSink value = new ByteSink();
+  private final ByteSink value = ByteSink.forPrinting(64);
 
   public CopyWriter(CopyOptions options, List<String> names, List<DataType> types, ZoneId zone) {
     CopyOptions.refuse(

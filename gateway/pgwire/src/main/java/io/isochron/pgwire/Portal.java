@@ -99,7 +99,10 @@ final class Portal {
     return source != null && source.blocks();
   }
 
-  /** Writes up to {@code limit} rows, running {@code afterRow} after each; returns how many. */
+  /**
+   * Writes up to {@code limit} rows, running {@code afterRow} after each; returns how many. It
+   * stops early if that leaves the replies {@linkplain Replies#isOverfull overfull}.
+   */
   long fetch(long limit, Replies replies, Runnable afterRow) {
     long count = 0;
     while (count < limit && source != null) {
@@ -107,6 +110,9 @@ final class Portal {
         replies.dataRow(block.columns(), nextRow++, formats);
         count++;
         afterRow.run();
+        if (replies.isOverfull()) {
+          break;
+        }
       } else {
         block = source.next();
         nextRow = 0;
@@ -117,6 +123,10 @@ final class Portal {
       }
     }
     return count;
+  }
+
+  boolean hasEnded() {
+    return source == null;
   }
 
   /** A block counts twice, since a slow client leaves it waiting as replies too. */

@@ -510,15 +510,24 @@ final class Queries {
 
   private void fetch(Portal portal, long limit) {
     if (portal.blocks()) {
-      conversation.stream(
-          outflow -> portal.fetch(limit, outflow.replies(), outflow::sendIfFull),
-          rows -> fetched(portal, rows, limit));
-    } else {
-      if (!portal.ranAhead) {
-        conversation.answeredOnLoop();
-      }
-      fetched(portal, portal.fetch(limit, replies, () -> {}), limit);
+      stream(portal, 0, limit);
+      return;
     }
+    if (!portal.ranAhead) {
+      conversation.answeredOnLoop();
+    }
+    long rows = portal.fetch(limit, replies, () -> {});
+    if (rows == limit || portal.hasEnded()) {
+      fetched(portal, rows, limit);
+    } else {
+      stream(portal, rows, limit); // Rows that are small at hand can be large on the wire.
+    }
+  }
+
+  private void stream(Portal portal, long done, long limit) {
+    conversation.stream(
+        outflow -> portal.fetch(limit - done, outflow.replies(), outflow::sendIfFull),
+        rows -> fetched(portal, done + rows, limit));
   }
 
   private void fetched(Portal portal, long rows, long limit) {

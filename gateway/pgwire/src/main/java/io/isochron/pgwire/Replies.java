@@ -23,7 +23,7 @@ final class Replies {
 
   private static final int INITIAL_BYTES = 1024;
 
-  private ByteSink out = new ByteSink(INITIAL_BYTES);
+  private ByteSink out = ByteSink.forPrinting(INITIAL_BYTES);
   private int lengthAt;
 
   /** Many clients ask for the same description with every query. */
@@ -39,11 +39,16 @@ final class Replies {
     return out.size() >= FULL_BYTES;
   }
 
+  /** Whether more rows should be written only as the client takes them. */
+  boolean isOverfull() {
+    return out.size() >= 8 * FULL_BYTES;
+  }
+
   /** Sends all that has been gathered. */
   ChannelFuture sendTo(Channel channel) {
     ByteBuf bytes = channel.alloc().ioBuffer(out.size()).writeBytes(out.array(), 0, out.size());
     if (out.array().length > 2 * FULL_BYTES) {
-      out = new ByteSink(INITIAL_BYTES);
+      out = ByteSink.forPrinting(INITIAL_BYTES);
     }
     out.truncate(0);
     return channel.writeAndFlush(bytes);

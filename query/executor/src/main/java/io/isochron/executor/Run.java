@@ -353,6 +353,11 @@ final class Run extends Worker {
   }
 
   @Override
+  public void noteLongWork() {
+    context.noteLongWork();
+  }
+
+  @Override
   public Vector resolve(Expr external, Rows arguments) {
     return switch (external) {
       case Expr.Parameter parameter -> context.parameter(parameter.index());

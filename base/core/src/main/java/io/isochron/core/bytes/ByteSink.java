@@ -2,12 +2,17 @@ package io.isochron.core.bytes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.isochron.core.error.SqlState;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A growing buffer to write to. One thread at a time. */
 public final class ByteSink {
+  private static final int MOST_PRINTED =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8, 32 << 20, 512 << 20);
+
   private byte[] bytes;
+  private boolean isForPrinting;
   private int size;
   private @Nullable Borrower borrower;
   private int format = Format.CURRENT;
@@ -23,6 +28,16 @@ public final class ByteSink {
 
   public ByteSink(int capacity) {
     bytes = new byte[capacity];
+  }
+
+  /**
+   * For values as clients see them, which padding and repeated columns can make millions of times
+   * larger than what was counted. It fails with 53200 before it could exhaust the heap.
+   */
+  public static ByteSink forPrinting(int capacity) {
+    ByteSink sink = new ByteSink(capacity);
+    sink.isForPrinting = true;
+    return sink;
   }
 
   /** The {@link Format} in which codecs write here. */
@@ -60,10 +75,20 @@ public final class ByteSink {
   public int extend(int count) {
     int at = size;
     if (count > bytes.length - at) {
-      bytes = Arrays.copyOf(bytes, Bytes.grown(bytes.length, (long) at + count));
+      grow((long) at + count);
     }
     size = at + count;
     return at;
+  }
+
+  private void grow(long needed) {
+    if (isForPrinting && needed > MOST_PRINTED) {
+      throw SqlState.OUT_OF_MEMORY.error(
+          "one row takes more than %d MB when it is written out; select fewer or shorter values"
+              .formatted(MOST_PRINTED >> 20));
+    }
+    int capacity = Bytes.grown(bytes.length, needed);
+    bytes = Arrays.copyOf(bytes, isForPrinting ? Math.min(capacity, MOST_PRINTED) : capacity);
   }
 
   public void writeByte(int value) {

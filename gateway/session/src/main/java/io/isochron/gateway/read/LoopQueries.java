@@ -12,6 +12,8 @@ import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.error.IsochronException;
 import io.isochron.executor.LightQuery;
 import io.isochron.executor.context.FewRows;
+import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.read.EarlyRead.Found;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
@@ -30,6 +32,9 @@ import java.util.function.Supplier;
  * no longer holds, or needs more, is left to the general path.
  */
 public final class LoopQueries {
+  /** A result is held whole here. The general path makes a larger one as the client takes it. */
+  private static final long MOST_RESULT_BYTES = 1 << 20;
+
   private final SessionState session;
   private final CompiledPlan plan;
   private final Parameters parameters;
@@ -108,15 +113,19 @@ public final class LoopQueries {
 
   private CompletableFuture<Result> execute(Found<List<KeyedRow>> found) {
     List<RowSource.Block> blocks = new ArrayList<>(1);
-    try {
-      plan.query()
-          .run(new RowsAtHand(session, parameters, found.statementDelta(), found.rows()))
-          .drain(some -> blocks.add(new RowSource.Block(some.count(), some.columns())));
+    long bytes = 0;
+    try (RowCursor rows =
+        plan.query()
+            .run(new RowsAtHand(session, parameters, found.statementDelta(), found.rows()))) {
+      for (Rows some; bytes <= MOST_RESULT_BYTES && (some = rows.next()) != null; ) {
+        blocks.add(new RowSource.Block(some.count(), some.columns()));
+        bytes += some.byteSize();
+      }
     } catch (IsochronException forTheGeneralPath) {
       // Only there do the rows before a failing one reach the client.
       return general.get();
     }
-    return answer(found, RowSource.of(blocks));
+    return bytes > MOST_RESULT_BYTES ? general.get() : answer(found, RowSource.of(blocks));
   }
 
   private CompletableFuture<Result> answer(Found<?> found, RowSource rows) {

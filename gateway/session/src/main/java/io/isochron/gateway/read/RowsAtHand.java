@@ -16,19 +16,23 @@ import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.nodeapi.RangeCalls;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * A light query's run over the rows that were fetched for it. Nothing here waits: whatever would
- * have to is refused, which sends the query down the general path. A read by key has that key's
- * row, whether or not it exists.
+ * A light query's run over the rows that were fetched for it. Whatever would wait, take long or
+ * need much memory is refused, which sends the query down the general path. A read by key has that
+ * key's row, whether or not it exists.
  */
 record RowsAtHand(
     SessionState session, Parameters parameters, long statementDelta, List<KeyedRow> rows)
     implements QueryContext, OpenTable {
+  /** Room to sort or group the most rows that are fetched. No client's account is charged. */
+  private static final long MOST_MEMORY = 16L * RangeCalls.MOST_BYTES;
+
   @Override
   public OpenTable open(TableRef table, long[] arguments) {
     return this;
@@ -68,9 +72,15 @@ record RowsAtHand(
   @Override
   public void checkCancelled() {}
 
+  /** A plan does not show what its values will cost, and nothing could cancel it here. */
+  @Override
+  public void noteLongWork() {
+    throw notAtHand();
+  }
+
   @Override
   public long memoryLimit() {
-    return session.cluster().queryMemoryBytes();
+    return Math.min(MOST_MEMORY, session.cluster().queryMemoryBytes());
   }
 
   @Override

@@ -62,6 +62,9 @@ public interface QueryContext {
   /** Throws 57014 if the statement has been cancelled or has timed out. Called for every batch. */
   void checkCancelled();
 
+  /** Expressions have taken, or are about to take, over a millisecond or a megabyte. May throw. */
+  default void noteLongWork() {}
+
   /** The bytes that the query may hold of what cannot spill, before it fails with 53200. */
   long memoryLimit();
 

@@ -50,6 +50,7 @@ final class Constant implements Evaluator {
     Allowance allowance = evaluators.allowance();
     Allowance.checkSize(bytes);
     allowance.use(bytes);
+    allowance.spend(bytes);
     Vector copies = value().select(new int[count], count);
     if (copies.byteSize() <= SMALL_BYTES) {
       repeated = copies;

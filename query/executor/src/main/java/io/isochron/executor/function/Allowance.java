@@ -34,6 +34,9 @@ public final class Allowance {
 
     /** Throws if the result is no longer wanted. */
     void checkCancelled();
+
+    /** Is told as the work passes about a millisecond or a megabyte, and may refuse it. */
+    default void noteLongWork() {}
   }
 
   private final Source source;
@@ -68,6 +71,9 @@ public final class Allowance {
 
   /** Makes room for so many bytes beside the finished values, until the next {@link #settle}. */
   public void use(long bytes) {
+    if (alive + bytes >= STEP_BYTES) {
+      source.noteLongWork();
+    }
     long wanted = alive + bytes - FREE_BYTES;
     if (wanted > held) {
       source.hold(wanted + STEP_BYTES, severalRows);
@@ -95,6 +101,7 @@ public final class Allowance {
     steps += count;
     if (steps >= STEPS_A_CHECK) {
       steps = 0;
+      source.noteLongWork();
       source.checkCancelled();
     }
   }

@@ -182,7 +182,7 @@ public final class Casts {
       texts = (BytesVector) in.toTexts(row -> Boolean.toString(in.integer(0, row) != 0));
     } else {
       ValueFormat format = ValueFormats.text(from, in.zone());
-      ByteSink out = new ByteSink();
+      ByteSink out = ByteSink.forPrinting(64);
       int[] offsets = new int[in.count() + 1];
       for (int row = 0; row < in.count(); row++) {
         format.write(in.vector(0), row, out);
@@ -211,10 +211,14 @@ public final class Casts {
     ValueFormat format = ValueFormats.text(in.result(), in.zone());
     return in.build(
         (row, out) -> {
-          if (in.result().kind() == Kind.DECIMAL) {
+          boolean isNumber = in.result().kind() == Kind.DECIMAL;
+          if (isNumber) {
             in.spendOnNumber(texts.length(row) / 2);
           }
           format.parse(texts.data(), texts.start(row), texts.end(row), out);
+          if (isNumber && out instanceof BytesVector numbers) {
+            in.spendOnNumber(numbers.length(row)); // An exponent makes a short text a long number.
+          }
         });
   }
 
