@@ -86,6 +86,29 @@ class ConflictsByKeyTest extends GatewayTest {
     one.refuses(error, statement);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          DELETE FROM # WHERE id = 2             | CREATE TABLE #_d (k INT PRIMARY KEY, p BIGINT REFERENCES #); INSERT INTO #_d VALUES (1, 2) | FOREIGN_KEY_VIOLATION
+          DELETE FROM # WHERE id = 2             | ALTER TABLE #_c ADD other BIGINT DEFAULT 2 REFERENCES #                   | FOREIGN_KEY_VIOLATION
+          DELETE FROM # WHERE id = 2             | ALTER TABLE #_c ALTER k TYPE BIGINT; UPDATE #_c SET parent = 2           | FOREIGN_KEY_VIOLATION
+          DELETE FROM # WHERE id = 2             | INSERT INTO #_c SELECT g, NULL, 2 FROM generate_series(5, 9000) g        | FOREIGN_KEY_VIOLATION
+          DELETE FROM # WHERE id = 2             | INSERT INTO #_c VALUES (3, 'c', 2, 0); DELETE FROM #_c WHERE k = 1       | FOREIGN_KEY_VIOLATION
+          INSERT INTO #_c VALUES (3, 'c', 2, 0)  | TRUNCATE # CASCADE                                                       | FOREIGN_KEY_VIOLATION
+          INSERT INTO #_c VALUES (3, 'c', 2, 0)  | DELETE FROM # WHERE id = 2; ALTER TABLE # ALTER n TYPE TEXT              | FOREIGN_KEY_VIOLATION
+          INSERT INTO #_c VALUES (3, 'c', 2, 5)  | ALTER TABLE #_c ADD CHECK (n < 5)                                        | CHECK_VIOLATION
+          UPSERT INTO # VALUES (3, 'a', 0)       | CREATE UNIQUE INDEX ON # (name)                                          | UNIQUE_VIOLATION
+          UPSERT INTO #_c VALUES (3, 'c', 2, 0)  | UPSERT INTO #_c (k, code) VALUES (1, 'c')                                | UNIQUE_VIOLATION
+          """)
+  void aConstraintHoldsAgainstDefinitionsAndLargerWrites(
+      String statement, String other, SqlState error) {
+    overtakeBy(other);
+    one.refuses(error, statement);
+  }
+
   @Test
   void aParentIsCheckedAgainIfTheStatementTakesItsTableAfterAll() throws SQLException {
     one.run("SELECT pg_advisory_lock(61)");
@@ -104,6 +127,15 @@ class ConflictsByKeyTest extends GatewayTest {
   @Test
   void aParentStaysWhileAnOpenWriteOfTheChildMayHaveFoundIt() throws SQLException {
     overtakeBy("BEGIN; INSERT INTO #_c VALUES (3, 'c', 2, 0)");
+    one.refuses(SqlState.TABLE_BUSY, "DELETE FROM # WHERE id = 2");
+    two.run("COMMIT");
+    assertThat(two.run("SELECT count(*) FROM # WHERE id = 2")).isEqualTo("1");
+  }
+
+  @Test
+  void soItDoesWhileAnOpenWriteCreatesAChild() throws SQLException {
+    overtakeBy(
+        "BEGIN; CREATE TABLE #_d (k INT PRIMARY KEY, p BIGINT REFERENCES #); INSERT INTO #_d VALUES (1, 2)");
     one.refuses(SqlState.TABLE_BUSY, "DELETE FROM # WHERE id = 2");
     two.run("COMMIT");
     assertThat(two.run("SELECT count(*) FROM # WHERE id = 2")).isEqualTo("1");

@@ -40,6 +40,17 @@ class ContentionTest {
     run(seed, Plant.NONE);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void norAsZonesAreLostOrGatewaysReadSharedMemory(long seed) {
+    SimWorld world = new SimWorld(seed);
+    SimCluster cluster =
+        seed % 2 == 0
+            ? new SimCluster(world, Plant.NONE, 3)
+            : new SimCluster(world, Plant.NONE, 0, new SimMachines(world));
+    world.run(Duration.ofHours(1), clock -> play(cluster, clock));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "FORGOTTEN_READS, a lost update",

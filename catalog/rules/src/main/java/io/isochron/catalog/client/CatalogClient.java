@@ -41,7 +41,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -360,9 +360,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
       submit = new Request.Submit(boot, nextSequence++, unsettled.first(), command);
     }
     try {
-      AtomicBoolean isFirst = new AtomicBoolean(Format.written() >= 5);
-      Supplier<Proposal> proposal = () -> new Proposal(clusterId, submit, isFirst.getAndSet(false));
-      return retry(() -> leader.call(CatalogMethods.SUBMIT, proposal.get(), ATTEMPT), deadline)
+      return propose(submit, deadline)
           .filter(outcome -> isLoneCommit(command, outcome) || isShown(outcome, deadline))
           .orElseThrow(Catalog::unanswered)
           .accepted();
@@ -370,6 +368,28 @@ public final class CatalogClient implements Catalog, AutoCloseable {
       synchronized (unsettled) {
         unsettled.remove(submit.sequence());
       }
+    }
+  }
+
+  private Optional<Outcome> propose(Request.Submit submit, Deadline deadline) {
+    AtomicInteger attempts = new AtomicInteger();
+    Supplier<Proposal> proposal =
+        () ->
+            new Proposal(
+                clusterId, submit, attempts.incrementAndGet() == 1 && Format.written() >= 5);
+    try {
+      return retry(() -> leader.call(CatalogMethods.SUBMIT, proposal.get(), ATTEMPT), deadline);
+    } catch (IsochronException e) {
+      // Any attempt would have met these two. Other failures say nothing of an earlier one.
+      if (attempts.get() == 1
+          || e.state() == SqlState.LIMIT_EXCEEDED
+          || e.state() == SqlState.NOT_SUPPORTED) {
+        throw e;
+      }
+      throw SqlState.OUTCOME_UNKNOWN.error(
+          "the catalog's answer was lost, and asking again failed (%s); look in sys.writes, then in sys.deltas"
+              .formatted(e.getMessage()),
+          e);
     }
   }
 

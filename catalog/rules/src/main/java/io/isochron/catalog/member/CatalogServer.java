@@ -43,6 +43,7 @@ public final class CatalogServer {
   private record Attempt(long term, Object sender, long sequence, boolean isFirst) {}
 
   private final Map<Attempt, CompletableFuture<Outcome>> underWay = new ConcurrentHashMap<>();
+  private final RefusedAttempts refused = new RefusedAttempts();
   private final String name;
   private final Replica replica;
   private final ReplicatedLog log;
@@ -126,11 +127,22 @@ public final class CatalogServer {
           "only the catalog's members may log " + proposal.request().getClass().getSimpleName());
     }
     Request request = proposal.request();
-    return (proposal.isFirst() && request instanceof Request.Submit
-            ? logOnce(
-                attempt(request, true), () -> append(request, it -> log.append(it, proofs::prove)))
+    return (proposal.isFirst() && request instanceof Request.Submit submit
+            ? logOnce(attempt(request, true), () -> appendFirst(submit, proofs))
             : repeat(request))
         .thenCompose(this::onceSafe);
+  }
+
+  private CompletableFuture<Outcome> appendFirst(Request.Submit submit, LeadProofs proofs) {
+    refused.requireNew(submit);
+    return append(submit, it -> log.append(it, proofs::prove))
+        .thenApply(
+            outcome -> {
+              if (outcome.refusal() != null) {
+                refused.add(submit);
+              }
+              return outcome;
+            });
   }
 
   /** The first attempt's refusal may be in no log, and another copy may yet be on its way. */

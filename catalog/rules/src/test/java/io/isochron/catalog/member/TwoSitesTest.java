@@ -73,6 +73,26 @@ class TwoSitesTest extends OnTwoCatalogs {
     assertThat(standby.state().stampedAt()).isAfterOrEqualTo(primary.state().stampedAt());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 10})
+  void commitsThatShareAnEntryArriveOneByOneWhereverTheStreamIsCut(int mostDeltas) {
+    Command.OpenLate open =
+        new Command.OpenLate(
+            new Command.Open(User.ADMIN, new Command.Claim(List.of(1), null, null, false)),
+            Long.MAX_VALUE);
+    List<Command> commits = new ArrayList<>();
+    for (int nth = 0; nth < 5; nth++) {
+      Command.Rows rows = new Command.Rows(1, nth % 2, 1, new byte[] {(byte) nth});
+      commits.add(new Command.WriteRows(open, List.of(rows), null));
+    }
+    assertThat(primary.attempt(new Command.CommitEach(commits)).answer()).isEqualTo(0b11111);
+    while (standby.replay(primary, mostDeltas)) {
+      assertThat(Integrity.flaws(standby.state())).isEmpty();
+    }
+    assertThat(standby.deltas()).isEqualTo(primary.deltas());
+    assertThat(described(standby.state())).isEqualTo(described(primary.state()));
+  }
+
   private static List<Object> described(CatalogState state) {
     List<Object> all =
         new ArrayList<>(List.of(state.tags(), state.access(), state.backlog().bytes()));
