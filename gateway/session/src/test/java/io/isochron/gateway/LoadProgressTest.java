@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import org.junit.jupiter.api.Timeout;
 import io.isochron.catalog.Command;
 import io.isochron.core.error.SqlState;
 import java.util.List;
@@ -71,7 +72,9 @@ class LoadProgressTest extends GatewayTest {
     assertThat(seen).containsExactly("committing,catalog");
   }
 
+  /** So few rows reach an engine's files only after about 100 s. */
   @Test
+  @Timeout(300)
   void aTableShowsItsCommittedRowsAndItsBytes() throws Exception {
     String rows = "SELECT row_count FROM sys.tables WHERE table_name = '#'";
     assertThat(one.run(rows)).isEqualTo("2");

@@ -153,7 +153,7 @@ class AccessTest extends OnCluster {
       keeper CREATE TAG kept FOR TABLE t
       keeper DROP TAG kept
       keeper CREATE TAG closed FOR TABLE sealable SEALED
-      reader VERIFY TAG closed
+      reader VERIFY TAG closed DIGEST 'RECEIPT'
       chief  CREATE TAG everything
       chief  DROP TAG everything
       keeper ALTER TABLE t TRUNCATE HISTORY BEFORE DELTA #
@@ -177,7 +177,8 @@ class AccessTest extends OnCluster {
   void everyKindOfStatementHasItsRuleAbove() {
     Set<Class<?>> tried = new HashSet<>();
     for (List<String> line : statements().toList()) {
-      for (Statement statement : Statements.parse(line.getLast().replace('#', '1'))) {
+      for (Statement statement :
+          Statements.parse(line.getLast().replace('#', '1').replace("RECEIPT", "0".repeat(64)))) {
         tried.add(statement.getClass());
         if (statement instanceof Statement.AlterTable alter) {
           alter.alterations().forEach(change -> tried.add(change.getClass()));
@@ -222,7 +223,13 @@ class AccessTest extends OnCluster {
         users.add(logIn(rank, PASSWORD, users.size() % 2));
       }
       for (List<String> line : statements().toList()) {
-        String sql = line.getLast().replace("#", Long.toString(delta)).replace("@", time);
+        String receipt =
+            String.join("", first.rows("SELECT digest FROM sys.tags WHERE name = 'closed'"));
+        String sql =
+            line.getLast()
+                .replace("#", Long.toString(delta))
+                .replace("@", time)
+                .replace("RECEIPT", receipt);
         int rank = RANKS.indexOf(line.getFirst());
         for (Client user : users.subList(0, rank)) {
           assertRefused("42501", sql, () -> run(user, sql));

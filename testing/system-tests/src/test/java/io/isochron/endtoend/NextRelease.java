@@ -47,11 +47,11 @@ final class NextRelease {
               $0"""),
           new Edit(
               "state/Tag.java",
-              "Instant createdAt\\) \\{",
+              "TagSeal seal\\) \\{",
               """
-              Instant createdAt, @io.isochron.core.bytes.Since(NEXT) boolean moved) {
-                public Tag(String name, long delta, List<Integer> tables, String user, Instant at) {
-                  this(name, delta, tables, user, at, false);
+              TagSeal seal, @io.isochron.core.bytes.Since(NEXT) boolean moved) {
+                public Tag(String name, long delta, List<Integer> tables, String user, Instant at, TagSeal kept) {
+                  this(name, delta, tables, user, at, kept, false);
                 }
               """),
           new Edit(
@@ -62,7 +62,7 @@ final class NextRelease {
               Tag old = draft.tags.get(create.name());
               if (draft.formatVersion >= NEXT && old != null && !old.moved()) {
                 draft.tags = draft.tags.plus(
-                    old.name(), new Tag(old.name(), create.delta(), old.tables(), old.user(), draft.stamp, true));
+                    old.name(), new Tag(old.name(), create.delta(), old.tables(), old.user(), draft.stamp, null, true));
                 return;
               }
               """));
