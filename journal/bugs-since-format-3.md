@@ -340,3 +340,4 @@ The other 59, mostly of feeds, standbys and real servers, last ran on earlier co
 - [A read of an old delta missed rows while its copy was given its history](bugs/read-overtaken-by-late-history.md)
 - [History that was added late doubled versions](bugs/late-history-doubled-versions.md)
 - [A copy that was built from the other family witnessed a seal](bugs/hurried-copy-witnessed-a-seal.md)
+- [A chunk for a reused table id stopped an engine node](bugs/chunk-for-a-reused-table-id.md)

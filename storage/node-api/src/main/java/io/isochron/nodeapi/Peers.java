@@ -114,11 +114,11 @@ public final class Peers {
     return ordered;
   }
 
-  /** The nodes that keep a copy of a shard; none if its table is unknown. */
+  /** The nodes that keep a copy of a shard; none if this state has no such shard. */
   public static List<Node> holders(CatalogState state, CopyId shard) {
     Table table = Branches.findPlaced(state, shard.table());
     List<Node> holders = new ArrayList<>();
-    if (table != null) {
+    if (table != null && shard.shard() < table.shardCount()) {
       for (String name : table.shards().get(shard.shard()).holders()) {
         holders.add(requireNonNull(state.nodes().get(name)));
       }

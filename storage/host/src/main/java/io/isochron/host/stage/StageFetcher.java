@@ -145,7 +145,9 @@ public final class StageFetcher {
   /** Whether this node keeps a copy of a shard, and so will want its chunks soon. */
   boolean isOwn(CopyId shard) {
     Table table = Branches.findPlaced(peers.catalog().state(), shard.table());
-    return table == null || table.shards().get(shard.shard()).holders().contains(self());
+    return table == null
+        || shard.shard() >= table.shardCount()
+        || table.shards().get(shard.shard()).holders().contains(self());
   }
 
   /** Removes from the list those that have given all that they have. */
