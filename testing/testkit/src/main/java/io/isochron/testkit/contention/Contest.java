@@ -82,19 +82,9 @@ public final class Contest {
     List<Version> items = history(link, "k, n, mark, code, parent", "contest_items");
     List<Version> notes = history(link, "id, 0, mark, 0, 0", "contest_notes");
     link.run("ROLLBACK");
-<<<<<<< HEAD
     Map<Long, Long> deltas = new TreeMap<>();
     for (List<Version> versions : List.of(parents, items, notes)) {
       requireCounted(versions);
-=======
-    List.of(parents, items, notes).forEach(Contest::requireCounted);
-    // Before the marks: an update by a code that two rows have gives both one mark.
-    forNeighbours(
-        items, Version::code, (one, next) -> require(one.to <= next.from, "a code twice", next));
-    Map<Long, Long> deltas = new TreeMap<>();
-    for (List<Version> versions : List.of(parents, items, notes)) {
-
->>>>>>> 80e9fccb (Take a chunk for a shard that the known table lacks)
       versions.forEach(it -> require(deltas.put(it.mark, it.from) == null, "saved twice", it));
     }
     saved.forEach(
@@ -104,12 +94,8 @@ public final class Contest {
                 "not saved as acknowledged",
                 "mark %d at delta %d".formatted(mark, delta)));
     unsaved.forEach(mark -> require(!deltas.containsKey(mark), "saved though refused", mark));
-<<<<<<< HEAD
     forNeighbours(
         items, Version::code, (one, next) -> require(one.to <= next.from, "a code twice", next));
-=======
-
->>>>>>> 80e9fccb (Take a chunk for a shard that the known table lacks)
     for (Version item : items) {
       List<Version> own = parents.stream().filter(it -> it.key == item.parent).toList();
       LongStream.concat(LongStream.of(item.from), own.stream().mapToLong(Version::to))
