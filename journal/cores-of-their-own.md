@@ -74,7 +74,11 @@ Four more hosts gave these, with the [new pacing of upkeep](upkeep-without-flood
 
 So the gateway's core alone did not make the write quicker, as the short trials had suggested, and the idle class is still needed; we suspect for a busy gateway's second loop.
 
-**The write pays a tenth to a quarter:** bulk work has 16 of the 24 cores, where it had 17.5, and is interrupted less. The goal for the write is stated with the read goal met, so we chose the reads.
+Three alternating pairs with 5a460f46 are in [Performance](../docs/performance.md#on-separate-machines). In the two runs with nothing stolen, one on each side, the worst p99 was 2.2 ms against 6.7, the median delta 4.7 s against 3.3, and the worst 5.4 against 5.1.
+In another run five deltas had a p99 of 18 to 232 ms with only 0.5% stolen, as four had in the run before it without own cores; we did not trace that. A single polled loop may be more open to a stalled core than two that sleep.
+The pairs include the other changes of the day, and no calm pair has isolated this one. On three machines of eight cores, with 3% stolen, p99 was 4 to 19 ms.
+
+**The write pays a tenth to two fifths:** bulk work has 16 of the 24 cores, where it had 17.5, and is interrupted less. The goal for the write is stated with the read goal met, so we chose the reads.
 The trials' code is on the branch `trial-polling`.
 
 With the loops on their own cores, four changes to the write were tried in one cluster, four deltas each: pieces of 32 MB in the loader, messages of 1 MB, echoes only behind a half-full window, and no pacing of clients.

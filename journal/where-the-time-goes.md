@@ -103,3 +103,24 @@ Flat out, reads were 7 and 9% slower in the two calm pairs, and one run took 43 
 - **One disk of about 1 GB/s serves all four machines.** Deltas that follow each other write over 2 GB each once checkpoints keep pace, so on this host they cannot come quicker than one in 2 s.
 - **The reads' p99 is not safepoints,** which took 60 to 140 ms in all gateways over ten deltas. One read in a hundred is served in over 2.4 ms even while 40% of the cores are idle, and 3.5 ms while rows flow. Waiting behind
   its own connection adds up to 1 ms. The loops' wait for a core does not explain the 2.4, and the rest is not traced.
+
+## With cores of their own for the reads
+
+[That change](cores-of-their-own.md) explains the reads' tail. These are single runs of the same job on two hosts, at about 8743df92, with the change switched off in the first. The second lost 1 to 3% of its time.
+
+| | Without | With |
+| --- | --- | --- |
+| First rows parsed; half and all of the gateways have parsed, s | 0.66; 1.82, 2.01 | 0.79; 2.12, 2.52 |
+| Committed | 2.22 | 2.71 |
+| Half, 90% and all of the engine nodes have applied | 3.16, 3.26, 3.27 | 3.54, 3.96, 3.97 |
+| The worst delta, and over the limit of 1.2 s | 4.3, 3.6 times | 4.8, 4.0 times |
+| Cores idle or waiting for the disk: at the start, until the commit, in the apply, % | 54, 19, 7 | 30, 14, 8 |
+| CPU-seconds: loops for reads, polling included | 21.1 | 40.5 |
+| Parsing, packing and applying | 15.8 | 15.7 |
+| Sockets and TLS for rows; stages' writes | 5.6; 2.5 | 5.6; 2.4 |
+| Virtual threads; control and timers | 4.1; 3.7 | 4.1; 3.9 |
+| Compilers; collectors | 5.8; 1.9 | 5.8; 2.6 |
+| Checkpoints and merges: the mean, and in the tenth delta | 3.5, 16 | 3.9, 11 |
+
+The 44 CPU-seconds beside the reads need 2.75 s of the 16 cores that are left, so the write is bound by CPU, and only a third of that is work on rows. One machine was the last in seven deltas of ten;
+we suspect that a gateway's second loop takes more of its cores. The slowest deltas are the first, which still compiles, and the last two, when merges begin.
