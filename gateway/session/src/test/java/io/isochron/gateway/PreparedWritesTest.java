@@ -1,9 +1,11 @@
 package io.isochron.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +69,59 @@ class PreparedWritesTest extends GatewayTest {
     one.refuses(SqlState.ACTIVE_TRANSACTION, change);
     one.run("ROLLBACK TO later; COMMIT");
     assertThat(two.rows()).isEqualTo("1,a,10;2,b,20;3,c,30");
+  }
+
+  /** As the loader runs a check. */
+  private static String asCheck(String query) {
+    return "DECLARE c CURSOR FOR " + query + "; FETCH 9 FROM c";
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT set_config('delta', read_delta()::text, true)",
+        "SELECT id FROM # WHERE set_config('search_path', name, false) IS NULL",
+        "SELECT (SELECT pg_catalog.set_config('TimeZone', 'Asia/Tokyo', false))",
+        "TABLE #v",
+        "SELECT nextval('#s')",
+        "SELECT setval('#s', 99)",
+        "SELECT pg_advisory_lock(1)",
+        "SELECT pg_try_advisory_xact_lock(1)",
+        "SELECT pg_advisory_unlock_all()",
+        "SELECT cancel_write(write_id())",
+        "SELECT resume_write(write_id())",
+        "SELECT report_feed('#', 'stuck')",
+        "SELECT pg_cancel_backend(0)",
+        "SELECT pg_terminate_backend(0)"
+      })
+  void itsQueriesChangeNothing(String query) throws SQLException {
+    one.run("CREATE SEQUENCE #s");
+    one.run("CREATE VIEW #v AS SELECT nextval('#s')");
+    part(begin(), 0).run("UPSERT INTO # VALUES (3, 'c', 30)");
+    one.run("SELECT prepare_write(); SAVEPOINT later");
+    one.refuses(SqlState.ACTIVE_TRANSACTION, asCheck(query));
+    one.run("ROLLBACK TO later");
+    assertThat(one.run(asCheck("SELECT count(*) FROM # WHERE random() < 2"))).isEqualTo("3");
+    assertThat(one.run("COMMIT; SELECT nextval('#s')")).isEqualTo("1");
+  }
+
+  @Test
+  void theySeeItsRowsThroughViewsAndIndexesAndAreRefusedWhereTheyCannot() throws SQLException {
+    one.run("CREATE INDEX ON # (n); CREATE VIEW #v AS TABLE #");
+    one.run("CREATE MATERIALIZED VIEW #m AS SELECT name, sum(n) AS total FROM # GROUP BY name");
+    part(begin(), 0).run("UPSERT INTO # VALUES (3, 'a', 30)");
+    one.run("SELECT prepare_write(); SAVEPOINT later");
+    assertThat(one.run("SELECT id FROM # WHERE n = 30")).isEqualTo("3");
+    assertThat(one.run("SELECT count(*) FROM #v")).isEqualTo("3");
+    assertThat(one.run("SELECT total FROM #m WHERE name = 'a'")).isEqualTo("40");
+    for (String query :
+        List.of(
+            "SELECT * FROM # FOR SYSTEM_TIME ALL",
+            "SELECT * FROM # FOR UPDATE",
+            "SELECT * INTO #copy FROM #")) {
+      assertThatThrownBy(() -> one.run(asCheck(query))).isInstanceOf(SQLException.class);
+      one.run("ROLLBACK TO later");
+    }
   }
 
   @Test

@@ -75,6 +75,44 @@ public enum SessionFunction {
     return Arrays.stream(values()).filter(it -> it.sqlName().equals(name)).findFirst();
   }
 
+  /** Whether it changes the session or the cluster, in a write that has been prepared. */
+  public boolean acts() {
+    return switch (this) {
+      case CANCEL_WRITE,
+          RESUME_WRITE,
+          REPORT_FEED,
+          SET_CONFIG,
+          PG_CANCEL_BACKEND,
+          PG_TERMINATE_BACKEND,
+          PG_ADVISORY_UNLOCK_ALL ->
+          true;
+      case READ_DELTA,
+          LAST_READ_DELTA,
+          LAST_COMMIT_DELTA,
+          WRITE_ID,
+          PREPARE_WRITE,
+          TAGGED_DELTA,
+          AWAIT_APPLIED,
+          AWAIT_DELTA_AFTER,
+          TABLE_ORIGIN,
+          VERSION,
+          CURRENT_SETTING,
+          NOW,
+          CURRENT_USER,
+          CURRENT_DATABASE,
+          CURRENT_SCHEMA,
+          CURRENT_SCHEMAS,
+          PG_BACKEND_PID,
+          SESSION_USER,
+          PG_BLOCKING_PIDS,
+          PG_IS_IN_RECOVERY,
+          PG_MY_TEMP_SCHEMA,
+          PG_IS_OTHER_TEMP_SCHEMA,
+          PG_SLEEP ->
+          false;
+    };
+  }
+
   public String sqlName() {
     return name().toLowerCase(Locale.ROOT);
   }

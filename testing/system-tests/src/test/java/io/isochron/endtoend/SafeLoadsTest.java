@@ -94,6 +94,12 @@ class SafeLoadsTest extends OnCluster {
                                 "sly.sql", "WITH x AS (SELECT 1) DELETE FROM charge RETURNING id")),
                         false)))
         .hasMessageContaining("sly.sql");
+    Path blinding =
+        file(
+            "blinding.sql",
+            "SELECT 1 WHERE set_config('delta', read_delta()::text, true) IS NULL;\nSELECT id FROM charge WHERE id = 3");
+    assertThatThrownBy(() -> run(good.checkedBy(Check.read(blinding), false)))
+        .hasMessageContainingAll("blinding.sql, line 1", "set_config");
     assertThat(lastDelta()).isEqualTo(before);
 
     run(good.checkedBy(checks, false));

@@ -82,6 +82,11 @@ final class SessionCalls {
 
   /** The sequence is the one that a call is known to name. */
   Vector answer(Expr.SessionCall call, Rows arguments, @Nullable Sequence named) {
+    if (session.hasPreparedWrite() && acts(call.name())) {
+      throw SqlState.ACTIVE_TRANSACTION.error(
+          "%s() cannot be called in a load's check or after prepare_write(), where a query may only read"
+              .formatted(call.name()));
+    }
     VolatileFunction changing = VolatileFunction.named(call.name()).orElse(null);
     if (changing != null) {
       return new VolatileCalls(session, named).answer(changing, arguments);
@@ -100,6 +105,12 @@ final class SessionCalls {
       Cells.append(values, nullIn ? null : function.apply(row));
     }
     return values;
+  }
+
+  private static boolean acts(String function) {
+    return VolatileFunction.named(function).filter(VolatileFunction.DRAWING::contains).isPresent()
+        || LockFunction.named(function).isPresent()
+        || SessionFunction.named(function).filter(SessionFunction::acts).isPresent();
   }
 
   private @Nullable Object answer(SessionFunction function, Rows in, int row) {

@@ -543,6 +543,11 @@ public final class SessionState {
     return transaction().prepare(() -> lastChecks.accept(this));
   }
 
+  public boolean hasPreparedWrite() {
+    Transaction current = transaction;
+    return current != null && current.isPrepared();
+  }
+
   /** They are a statement of the transaction, which has already ended for all else. */
   private void runLastChecks(Transaction ending) {
     Transaction current = transaction;
