@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Checks a sealed tag against its receipt, as formats/receipts.md defines it.
 
-Usage: receipt.py TAG RECEIPT
+Usage: receipt.py TAG RECEIPT [FROM_DELTA]
 
 It needs only Python 3.9 and psql, which takes its connection from the PG* variables. The user must
-have SELECT and AUDIT on the tag's tables. It exits with 1 if anything differs.
+have SELECT and AUDIT on the tag's tables. It exits with 1 if anything differs, or if sealed
+history is gone from FROM_DELTA on, which is 0 unless it is given.
 """
 import collections
 import hashlib
@@ -65,28 +66,23 @@ def salt(span, ended, rank):
     known = next((n for n in range(len(path) + 1) if path[:n] in span.salts), None)
     require(known is not None, f"{span.table} has a version that has no salt")
     node = span.salts[path[:known]]
+    require(len(node) == 16, f"{span.table} has a salt of another length")
     for bit in path[known:]:
         node = sha(node)[16:] if bit == "1" else sha(node)[:16]
     return node
 
 
 class Leaves:
-    """The digest of some leaves. Those of erased rows are put in at their ranks."""
+    """The digest of some leaves."""
 
     def __init__(self):
-        self.hash, self.count, self.stubs = hashlib.sha256(), 0, {}
+        self.hash, self.count = hashlib.sha256(), 0
 
     def add(self, leaf):
         self.hash.update(leaf)
         self.count += 1
 
-    def next_rank(self):
-        while self.count in self.stubs and self.stubs[self.count][1] is None:
-            self.add(self.stubs[self.count][0])
-        return self.count
-
     def hex(self):
-        self.next_rank()
         return self.hash.hexdigest()
 
 
@@ -111,21 +107,10 @@ def check_rows(span, head):
     """Follows the chain from the oldest delta that is left, and returns that delta."""
     first = span.first
     written, ended = collections.defaultdict(Leaves), collections.defaultdict(Leaves)
-    for by, rank, since, written_rank, leaf, remainder in span.stubs:
-        if by == 0 or by > first:
-            ended[by].stubs[rank] = bytes.fromhex(leaf), remainder
-            if since > first:
-                written[since].stubs[written_rank] = bytes.fromhex(leaf), remainder
     for by, since, row in versions(span, first):
-        rank = ended[by].next_rank()
-        if rank in ended[by].stubs:
-            leaf, remainder = ended[by].stubs[rank]
-            require(sha(row).hex() == remainder, f"an erased row of {span.table} has changed")
-        else:
-            leaf = sha(salt(span, by, rank) + row)
+        leaf = sha(salt(span, by, ended[by].count) + row)
         ended[by].add(leaf)
         if since > first:
-            written[since].next_rank()
             written[since].add(leaf)
 
     last, chain = span.after, head
@@ -147,13 +132,13 @@ def check_rows(span, head):
 
 class Span:
     COLUMNS = """tag_name, table_name, name_then, after_delta, through_delta, from_delta, built_by,
-        table_columns, previous_digest, digest, rows_digest, marks, thinned, salts, stubs"""
+        table_columns, previous_digest, digest, rows_digest, marks, thinned, salts"""
 
     def __init__(self, row):
         self.tag, self.table, self.name = row[:3]
         self.after, self.through, self.first, self.built = (int(n) if n else None for n in row[3:7])
         self.columns, self.previous, self.digest, self.rows = row[7:11]
-        self.marks, self.thinned, self.stubs = json.loads(row[11]), row[12] == "t", json.loads(row[14])
+        self.marks, self.thinned = json.loads(row[11]), row[12] == "t"
         self.salts = {path: bytes.fromhex(secret) for path, secret in json.loads(row[13])}
 
     def end(self, head):
@@ -165,23 +150,29 @@ def digest_of_all(table, delta):
 
 
 def check_table(span, by_digest, delta):
+    """Returns the delta before which some sealed history is gone, or 0."""
     require(span.first is not None, f"the rows of {span.table} cannot be read")
     if span.through < delta:  # It had not changed since an earlier seal.
         same = digest_of_all(span.name, span.through) == digest_of_all(span.table, delta)
         require(same, f"{span.table} has changed between deltas {span.through} and {delta}")
+    whole_from = 0
     while True:
         head = sha(line(span.previous, span.after, span.through, span.columns)).hex()
         require(sha(line(head, *span.end(head), span.rows)).hex() == span.digest, "a span's digest is wrong")
-        if span.first is not None:
-            since = max(check_rows(span, head), span.built)
-            print(f"{span.table}: deltas {since} to {span.through}, {len(span.stubs)} erased")
+        if span.first is None:
+            since = span.through + 1
+        else:
+            since = check_rows(span, head)
+            print(f"{span.table}: deltas {max(since, span.built)} to {span.through}")
+        if since > span.after:
+            whole_from = max(whole_from, since)
         if span.previous == "0" * 64:
-            return
+            return whole_from
         require(span.previous in by_digest, f"an earlier span of {span.table} is missing")
         span = by_digest[span.previous]
 
 
-def main(tag, receipt):
+def main(tag, receipt, accepted="0"):
     found = [int(row) for row in copy(f"SELECT delta FROM sys.tags WHERE name = {literal(tag)}")]
     require(found, f"there is no tag {tag}")
     spans = [Span(fields(row)) for row in copy(f"SELECT {Span.COLUMNS} FROM sys.receipts ORDER BY through_delta")]
@@ -189,11 +180,13 @@ def main(tag, receipt):
     names = sorted(last, key=str.encode)
     text = line("isochron receipt 1", found[0]) + b"".join(line(name, last[name].digest) for name in names)
     require(sha(text).hex() == receipt.lower(), "this is not the tag's receipt")
-    for name in names:
-        check_table(last[name], {span.digest: span for span in spans}, found[0])
+    by_digest = {span.digest: span for span in spans}
+    since, name = max(((check_table(last[name], by_digest, found[0]), name) for name in names), default=(0, ""))
+    require(since <= int(accepted), f"sealed history of {name} before delta {since} is gone, and proves nothing."
+            f" If it was meant to go, give {since} as FROM_DELTA")
     print(f"tag {tag} is verified")
 
 
 if __name__ == "__main__":
-    require(len(sys.argv) == 3, __doc__)
+    require(len(sys.argv) in (3, 4) and all(map(str.isdecimal, sys.argv[3:])), __doc__)
     main(*sys.argv[1:])

@@ -60,6 +60,24 @@ A forged key can still make it name a delta that is too early.
 
 Marks live in the catalog's state, which every node holds. So they are bounded, and thinned beyond the bound. Exact names for millions of deltas would need a log in the catalog's history.
 
+## No erasure, and no silent truncation
+
+`ERASE` was never built. What the receipts had ready for it was a way to [forge one](bugs/receipt-passes-forgeries.md): a stub is younger than the receipt, so nothing vouches for it. That code is deleted.
+The tree of salts stays, since every digest depends on it, and three fields keep their places in stored records. An erasure would need a second receipt, for its stubs.
+
+A truncation is younger than the receipt too.
+
+| Option | Verdict |
+| --- | --- |
+| Report `from_delta`, and succeed | What it did. A script sees only the success |
+| Refuse to truncate sealed history | One seal would end retention for good, and a forger asks no rule |
+| Record each truncation in the catalog, with a digest | The forger writes that record too |
+| Keep each version's leaf, to check what a tag or thinned marks leave readable below the floor | 32 bytes a version for ever, and it still could not tell an honest truncation |
+| **Fail, unless the auditor names the first delta that they accept** | Chosen. Each span's first delta is in the receipt, so any loss is known for certain |
+
+With a root and the marks, a reader could test a guess at a truncated delta of few rows. So `sys.receipts` gives only the nodes above retained versions. The catalog keeps the root: a policy would otherwise
+change every seal with each rise of a floor, under running verifications, and backups hold it anyway.
+
 ## What it costs
 
 10 million versions of ten columns, the default cluster, a load average of 120 to 170 on 32 cores. CPU is of all nodes, and includes 0.3 a second that they take when idle.

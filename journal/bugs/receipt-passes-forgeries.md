@@ -15,7 +15,15 @@
 
 **Not taken.** Refusing to seal a value in another form: if a bug ever stored one, its table could never be sealed. Hashing the stored bytes: no outside check could follow that.
 
-**Still open.** Whoever can rewrite the catalog can pass a change off as an erasure, or old history as truncated. Both show, in `erased_versions` and `from_delta`, but neither fails.
-The order of an enum's labels is in no digest. Indexes, summaries and files' statistics are not read, and of the deltas within a span only the tag's and the snapshots' are read by themselves.
+**Two more, for whoever can rewrite the catalog.** Both showed only in a column of a successful answer.
+
+| Forgery | Fix |
+| --- | --- |
+| A changed row with a stub, as if an erasure had left it | [Stubs are gone](../receipts.md#no-erasure-and-no-silent-truncation) |
+| Changed history under a raised floor, or in a span without its salts | It fails, unless the auditor names the first delta that they accept |
+
+`receipt.py` also took a salt of any length, so the first digits of a version's `sys_from` could have been moved into it.
+
+**Still open.** The order of an enum's labels is in no digest. Indexes, summaries and files' statistics are not read, and of the deltas within a span only the tag's and the snapshots' are read by themselves.
 
 **Tests.** `VersionLinesTest`, `VerifierTest`, and the simulation's `SealedTagsTest`.

@@ -16,10 +16,16 @@ public final class OfflineCheck {
    * Gives a line for each table. Fails with {@code DAMAGED} unless the place is whole, and has the
    * rows that were sealed.
    *
+   * @param fromDelta sealed history may be gone before it
    * @param scratch holds the increments' rows meanwhile
    */
   public static List<String> verify(
-      BackupLocation place, String tag, String receipt, Scheduler scheduler, Disk scratch) {
+      BackupLocation place,
+      String tag,
+      String receipt,
+      long fromDelta,
+      Scheduler scheduler,
+      Disk scratch) {
     String wanted = Verifier.normalized(receipt);
     RestorePoint point = RestorePoint.latestIn(place);
     try (BackupEvidence evidence = new BackupEvidence(point.chain(), point.way(), scratch)) {
@@ -30,17 +36,12 @@ public final class OfflineCheck {
       }
       return new Verifier(
               evidence.state(), tag, wanted, new Effort(scheduler.forRequests(), () -> {}))
-          .verify(_ -> List.of(evidence)).stream().map(OfflineCheck::words).toList();
+          .verify(fromDelta, _ -> List.of(evidence)).stream().map(OfflineCheck::words).toList();
     }
   }
 
   private static String words(Verifier.Verified it) {
-    return "%s: deltas %d to %d, %,d versions%s"
-        .formatted(
-            Actor.printable(it.table()),
-            it.since(),
-            it.delta(),
-            it.versions(),
-            it.erased() == 0 ? "" : ", %,d erased".formatted(it.erased()));
+    return "%s: deltas %d to %d, %,d versions"
+        .formatted(Actor.printable(it.table()), it.since(), it.delta(), it.versions());
   }
 }

@@ -119,8 +119,10 @@ class SealedTagsTest {
             }
             long last = Long.parseLong(first.run("SELECT read_delta()").getFirst());
             String change = changes.get(round / 2).formatted(table, last - 1);
+            String accepted =
+                change.contains("TRUNCATE HISTORY") ? " FROM DELTA " + (last - 1) : "";
             if (round % 2 == 0) {
-              sealed.put(table, seal(table, table));
+              sealed.put(table, seal(table, table) + accepted);
             }
             Duration wait = Duration.ofNanos(world.random().nextLong(20_000_000));
             CompletableFuture<Done> changing =
@@ -132,7 +134,7 @@ class SealedTagsTest {
                         }));
             try {
               clock.sleep(Duration.ofNanos(world.random().nextLong(20_000_000)));
-              first.run(sealed.computeIfAbsent(table, _ -> seal(table, table)));
+              first.run(sealed.computeIfAbsent(table, _ -> seal(table, table) + accepted));
             } catch (Link.Refused e) {
               assertThat(e.state).as(e.getMessage()).isIn("72000", "42P01");
             }

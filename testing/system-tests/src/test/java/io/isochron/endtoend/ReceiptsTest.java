@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,14 @@ class ReceiptsTest extends OnTwoSites {
 
   @TempDir Path folder;
 
+  /** If not 0, every check accepts that history is gone before it. */
+  private long accepted;
+
+  @AfterEach
+  void acceptNothing() {
+    accepted = 0;
+  }
+
   @BeforeAll
   void startStandby() throws Exception {
     follow(cluster, standby).succeeded();
@@ -54,8 +63,9 @@ class ReceiptsTest extends OnTwoSites {
     return first.rows("SELECT digest FROM sys.tags WHERE name = ?", tag).getFirst();
   }
 
-  private static String verify(String tag, String receipt) {
-    return "VERIFY TAG %s DIGEST '%s'".formatted(tag, receipt);
+  private String verify(String tag, String receipt) {
+    return "VERIFY TAG %s DIGEST '%s'".formatted(tag, receipt)
+        + (accepted == 0 ? "" : " FROM DELTA " + accepted);
   }
 
   private Path backUp(String name, String... options) throws Exception {
@@ -70,14 +80,27 @@ class ReceiptsTest extends OnTwoSites {
 
   private Run offline(Path place, String tag, String receipt) throws Exception {
     return Run.alone(
-        folder, "verify", "--from", place.toString(), "--tag", tag, "--digest", receipt);
+        folder,
+        "verify",
+        "--from",
+        place.toString(),
+        "--tag",
+        tag,
+        "--digest",
+        receipt,
+        "--from-delta",
+        "" + accepted);
   }
 
   /** The check of the manual, which shares no code with the product. */
   private Run outside(LocalCluster site, String tag, String receipt) throws Exception {
     ProcessBuilder command =
         new ProcessBuilder(
-                "python3", Tools.checkout().resolve("docs/receipt.py").toString(), tag, receipt)
+                "python3",
+                Tools.checkout().resolve("docs/receipt.py").toString(),
+                tag,
+                receipt,
+                "" + accepted)
             .redirectErrorStream(true);
     Address gateway = site.connection().gateways().getFirst();
     command
@@ -188,10 +211,25 @@ class ReceiptsTest extends OnTwoSites {
     first.run("ALTER TABLE aging TRUNCATE HISTORY BEFORE DELTA " + deltas.get(1));
     String receipt = seal("aged", "FOR TABLE aging");
     assertThat(verifyEverywhere("aged", receipt))
-        .containsExactly("aging,%d,%d,21,0".formatted(deltas.get(1), deltas.get(5)));
+        .containsExactly("aging,%d,%d,21".formatted(deltas.get(1), deltas.get(5)));
     first.run("ALTER TABLE aging TRUNCATE HISTORY BEFORE DELTA " + deltas.get(3));
+    Path truncated = backUp("truncated");
+    for (long tooEarly : List.of(0L, deltas.get(2))) {
+      accepted = tooEarly;
+      assertThat(
+              List.of(
+                  first.refusal("72000", verify("aged", receipt)).getMessage(),
+                  offline(truncated, "aged", receipt).failed(),
+                  outside(cluster, "aged", receipt).failed()))
+          .allMatch(it -> it.contains("before delta %d is gone".formatted(deltas.get(3))));
+    }
+    assertThat(first.rows("SELECT salts FROM sys.receipts WHERE tag_name = 'aged'"))
+        .singleElement()
+        .asString()
+        .doesNotContain("[\"\",");
+    accepted = deltas.get(3);
     assertThat(verifyEverywhere("aged", receipt))
-        .containsExactly("aging,%d,%d,15,0".formatted(deltas.get(3), deltas.get(5)));
+        .containsExactly("aging,%d,%d,15".formatted(deltas.get(3), deltas.get(5)));
 
     first.run("UPDATE aging SET n = -1");
     long last = first.commit("DELETE FROM aging");
@@ -207,8 +245,10 @@ class ReceiptsTest extends OnTwoSites {
     }
     String later = seal("emptied", "FOR TABLE aging");
     Path whole = backUp("whole");
+    accepted = deltas.get(5);
     assertThat(verifyEverywhere("aged", receipt, whole))
-        .containsExactly("aging,%d,%1$d,9,0".formatted(deltas.get(5)));
+        .containsExactly("aging,%d,%1$d,9".formatted(deltas.get(5)));
+    accepted = last;
     verifyEverywhere("emptied", later, whole);
   }
 
@@ -234,6 +274,7 @@ class ReceiptsTest extends OnTwoSites {
     first.refusal("55000", verify("plain", receipt));
     first.refusal("XX001", verify("closed", OTHER));
     first.refusal("42601", "VERIFY TAG closed");
+    first.refusal("42601", verify("closed", receipt) + " FROM DELTA");
     first.refusal("22023", "CREATE TAG future AS OF DELTA 999999999 SEALED");
     first.run("BEGIN", "INSERT INTO guarded VALUES (2)");
     first.refusal("25001", "CREATE TAG own FOR TABLE guarded SEALED");

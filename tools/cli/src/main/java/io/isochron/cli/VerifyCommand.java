@@ -37,6 +37,12 @@ final class VerifyCommand implements Callable<Integer> {
       description = "Its receipt, as you kept it when the tag was sealed.")
   String digest = "";
 
+  @Option(
+      names = "--from-delta",
+      paramLabel = "DELTA",
+      description = "Accepts that sealed history before this delta has been truncated.")
+  long fromDelta;
+
   @Override
   public Integer call() throws IOException {
     BackupLocation place = BackupLocation.of(from, System.getenv());
@@ -45,7 +51,9 @@ final class VerifyCommand implements Callable<Integer> {
     List<String> tables;
     try (SystemScheduler scheduler =
         new SystemScheduler(Runtime.getRuntime().availableProcessors(), _ -> {})) {
-      tables = OfflineCheck.verify(place, tag, digest, scheduler, new LocalDisk(folder, owner));
+      tables =
+          OfflineCheck.verify(
+              place, tag, digest, fromDelta, scheduler, new LocalDisk(folder, owner));
     } finally {
       new LocalDisk(requireNonNull(folder.getParent()), owner)
           .delete(folder.getFileName().toString());

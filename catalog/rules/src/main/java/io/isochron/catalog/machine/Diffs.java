@@ -9,7 +9,6 @@ import io.isochron.catalog.state.Edits;
 import io.isochron.catalog.state.Edits.Fate;
 import io.isochron.catalog.state.Edits.TableEdit;
 import io.isochron.catalog.state.Grants;
-import io.isochron.catalog.state.Salts;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.SetAside;
 import io.isochron.catalog.state.Table;
@@ -68,8 +67,6 @@ final class Diffs {
     }
     // What a standby has set aside is dropped for its own followers, until it shows it again.
     SetAside aside = committed.site().setAside();
-    Map<String, Tag> tags = changed(committed.tags(), wanted.tags());
-    Map<String, List<Salts>> salts = Seals.takeResalted(tags, committed.tags());
     return new Edits(
         delta,
         tables,
@@ -79,7 +76,7 @@ final class Diffs {
         removed(committed.sequences().byName(), aside.sequences(), wanted.sequences().byName()),
         changed(committed.types(), wanted.types()),
         removed(committed.types(), wanted.types()),
-        tags,
+        changed(committed.tags(), wanted.tags()),
         removed(committed.tags(), wanted.tags()),
         changed(committed.access().users(), wanted.access().users()),
         removed(committed.access().users(), wanted.access().users()),
@@ -87,8 +84,7 @@ final class Diffs {
         removed(committed.comments(), aside.comments(), wanted.comments()),
         grants,
         removed(committed.access().grants(), aside.grants(), wanted.access().grants()),
-        changed(committed.access().schemas(), wanted.access().schemas()),
-        salts);
+        changed(committed.access().schemas(), wanted.access().schemas()));
   }
 
   /** Whether a table has been dropped, or has lost or gained columns or lost history. */
@@ -159,7 +155,7 @@ final class Diffs {
                 .plusAll(edits.sequences()));
     draft.comments = draft.comments.minusAll(edits.droppedComments()).plusAll(edits.comments());
     draft.types = draft.types.minusAll(edits.droppedTypes()).plusAll(edits.types());
-    draft.tags = Seals.resalted(draft.tags.minusAll(edits.droppedTags()), edits.salts());
+    draft.tags = draft.tags.minusAll(edits.droppedTags());
     for (Tag tag : edits.tags().values()) {
       boolean ofOwnDelta = edits.makeDelta() && tag.delta() == edits.delta();
       draft.tags = draft.tags.plus(tag.name(), ofOwnDelta ? ofNextDelta(draft, tag) : tag);

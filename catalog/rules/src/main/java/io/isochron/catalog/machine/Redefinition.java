@@ -80,7 +80,7 @@ public record Redefinition(
         edits.tables().keySet().stream()
             .filter(id -> keepsEngines(before, after.tables().get(id)))
             .toList();
-    // It is stored for ever, and an erasure must be able to forget a salt.
+    // Salts are secret, so only the state holds them.
     return new Redefinition(
             edits, created, counters, after.sequences().lastId(), former, keptEngines)
         .withSalts(Map.of())

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param delta 0 if committing them takes no delta. Otherwise the number that stands for the
  *     write's own delta in their columns and tags, until the commit gives the real one.
- * @param salts those of the sealed tags that an erasure has changed
+ * @param spare only keeps its place in the stored form
  */
 public record Edits(
     long delta,
@@ -31,8 +31,7 @@ public record Edits(
     Map<Securable, Grants> grants,
     List<Securable> droppedGrants,
     Map<String, Namespace> schemas,
-    @Since(5) Map<String, List<Salts>> salts) {
-  /** Edits that erase nothing under a seal. */
+    @Since(5) int spare) {
   public Edits(
       long delta,
       Map<Integer, TableEdit> tables,
@@ -69,10 +68,10 @@ public record Edits(
         grants,
         droppedGrants,
         schemas,
-        Map.of());
+        0);
   }
 
-  public Edits withTags(Map<String, Tag> otherTags, Map<String, List<Salts>> otherSalts) {
+  public Edits withTags(Map<String, Tag> otherTags) {
     return new Edits(
         delta,
         tables,
@@ -90,8 +89,7 @@ public record Edits(
         droppedComments,
         grants,
         droppedGrants,
-        schemas,
-        otherSalts);
+        schemas);
   }
 
   public static final Edits NONE =

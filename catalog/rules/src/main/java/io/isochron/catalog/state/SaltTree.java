@@ -1,18 +1,15 @@
 package io.isochron.catalog.state;
 
+import io.isochron.core.bytes.Bytes;
 import java.security.DigestException;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * Gives each version of a span a salt, from one secret. The two halves of a node's SHA-256 are its
- * children, and a version's place names a leaf. Replacing a node by its children, and so on down,
- * forgets one salt and no other. One thread at a time.
+ * children, and a version's place names a leaf. One thread at a time.
  */
 public final class SaltTree {
   public static final int BYTES = 16;
@@ -22,20 +19,20 @@ public final class SaltTree {
 
   private static final int MOST_BLOCK_BITS = 7;
 
-  private final NavigableMap<String, byte[]> nodes = new TreeMap<>();
   private final MessageDigest sha = Octets.sha256();
   private final long after;
   private final long through;
-  private final Salts salts;
+  private final byte[] root;
 
   public SaltTree(long after, long through, Salts salts) {
     this.after = after;
     this.through = through;
-    this.salts = salts;
-    salts.keys().forEach(key -> nodes.put(key.path(), key.secret().bytes()));
+    root =
+        Arrays.copyOf(
+            salts.keys().isEmpty() ? Bytes.EMPTY : salts.keys().getFirst().secret().bytes(), BYTES);
   }
 
-  /** The salts of some ranks in a row. One that is forgotten is all zeros. */
+  /** The salts of some ranks in a row. */
   public record Block(long first, byte[] salts) {
     public boolean has(long rank) {
       return rank >= first && rank - first < salts.length / BYTES;
@@ -50,30 +47,23 @@ public final class SaltTree {
   public Block blockWith(long ended, long rank) {
     String path = path(ended, rank);
     int bits = Math.min(MOST_BLOCK_BITS, bitsOf(rank + 1) - 1);
-    byte[] block = new byte[BYTES << bits];
-    fill(path.substring(0, path.length() - bits), bits, block, 0);
+    byte[] block = Arrays.copyOf(node(path.substring(0, path.length() - bits)), BYTES << bits);
+    for (int level = 0; level < bits; level++) {
+      for (int node = (1 << level) - 1; node >= 0; node--) {
+        split(block, node * BYTES, block, 2 * node * BYTES);
+      }
+    }
     return new Block(((rank + 1) >> bits << bits) - 1, block);
   }
 
-  private void fill(String path, int levels, byte[] block, int at) {
-    Map.Entry<String, byte[]> above = nodes.floorEntry(path);
-    if (above != null && path.startsWith(above.getKey())) {
-      byte[] pair = Arrays.copyOf(above.getValue(), 2 * BYTES);
-      int half = 0;
-      for (int bit = above.getKey().length(); bit < path.length(); bit++) {
-        split(pair, half, pair, 0);
-        half = path.charAt(bit) == '0' ? 0 : BYTES;
-      }
-      System.arraycopy(pair, half, block, at, BYTES);
-      for (int level = 0; level < levels; level++) {
-        for (int node = (1 << level) - 1; node >= 0; node--) {
-          split(block, at + node * BYTES, block, at + 2 * node * BYTES);
-        }
-      }
-    } else if (levels > 0) {
-      fill(path + '0', levels - 1, block, at);
-      fill(path + '1', levels - 1, block, at + (BYTES << (levels - 1)));
+  private byte[] node(String path) {
+    byte[] pair = Arrays.copyOf(root, 2 * BYTES);
+    int half = 0;
+    for (int bit = 0; bit < path.length(); bit++) {
+      split(pair, half, pair, 0);
+      half = path.charAt(bit) == '0' ? 0 : BYTES;
     }
+    return Arrays.copyOfRange(pair, half, half + BYTES);
   }
 
   private void split(byte[] node, int from, byte[] children, int to) {
@@ -85,50 +75,15 @@ public final class SaltTree {
     }
   }
 
-  /**
-   * Forgets the salts of some erased versions, and of all that ended up to a floor, among which
-   * there may be more of the same rows. A floor past the span forgets everything.
-   */
-  public Salts forget(List<Salts.Stub> erased, long floor) {
-    if (floor > through) {
-      return Salts.NONE;
-    }
-    for (long next = 1, last = floor - after; next <= last; ) {
-      int bits = Math.min(Long.numberOfTrailingZeros(next), bitsOf(last - next + 1) - 1);
-      forget(binary(next >> bits, endedBits() - bits));
+  /** The nodes from which all salts follow but those of the versions that ended up to a floor. */
+  public List<Salts.Key> keysAfter(long floor) {
+    List<String> paths = new ArrayList<>(List.of(floor > after ? binary(0, endedBits()) : ""));
+    for (long next = floor - after + 1; next > 1 && next <= through - after; ) {
+      int bits = Long.numberOfTrailingZeros(next);
+      paths.add(binary(next >> bits, endedBits() - bits));
       next += 1L << bits;
     }
-    Map<String, Salts.Stub> stubs = new LinkedHashMap<>();
-    for (List<Salts.Stub> some : List.of(salts.stubs(), erased)) {
-      some.stream()
-          .filter(stub -> stub.ended() == 0 || stub.ended() > floor)
-          .forEach(stub -> stubs.put(path(stub.ended(), stub.rank()), stub));
-    }
-    stubs.keySet().forEach(this::forget);
-    return new Salts(
-        floor > after ? floor : 0,
-        nodes.entrySet().stream()
-            .map(node -> new Salts.Key(node.getKey(), new Octets(node.getValue())))
-            .toList(),
-        List.copyOf(stubs.values()));
-  }
-
-  private void forget(String path) {
-    String above = nodes.floorKey(path);
-    if (above != null && path.startsWith(above)) {
-      byte[] node = nodes.remove(above);
-      for (int bit = above.length(); bit < path.length(); bit++) {
-        byte[] pair = sha.digest(node);
-        int taken = path.charAt(bit) - '0';
-        nodes.put(path.substring(0, bit) + (1 - taken), half(pair, 1 - taken));
-        node = half(pair, taken);
-      }
-    }
-    nodes.subMap(path, path + '2').clear();
-  }
-
-  private static byte[] half(byte[] pair, int which) {
-    return Arrays.copyOfRange(pair, which * BYTES, (which + 1) * BYTES);
+    return paths.stream().map(path -> new Salts.Key(path, new Octets(node(path)))).toList();
   }
 
   private String path(long ended, long rank) {

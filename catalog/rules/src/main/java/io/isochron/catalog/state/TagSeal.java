@@ -3,7 +3,6 @@ package io.isochron.catalog.state;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +48,11 @@ public record TagSeal(Octets receipt, long readAt, List<Part> parts) {
      */
     public @Nullable Long reach(Table generation) {
       long floor = generation.floor() <= generation.createdAt() ? 0 : generation.floor();
-      long first = Math.max(after, Math.max(floor, salts.floor()));
-      if (first <= through) {
-        return first;
+      long first = Math.max(after, floor);
+      if (salts.keys().isEmpty() || first > through && !generation.history().isReadable(through)) {
+        return null;
       }
-      return salts.floor() <= through && generation.history().isReadable(through) ? through : null;
+      return Math.min(first, through);
     }
   }
 
@@ -75,23 +74,11 @@ public record TagSeal(Octets receipt, long readAt, List<Part> parts) {
 
   public TagSeal withSalts(List<Salts> all) {
     Iterator<Salts> next = all.iterator();
-    return withSalts(_ -> next.next());
-  }
-
-  /** With other salts for each span, which are asked for in order. */
-  public TagSeal withSalts(Function<Span, Salts> salts) {
     List<Part> changed = new ArrayList<>();
     for (Part part : parts) {
-      List<Span> spans = new ArrayList<>();
-      for (Span span : part.spans) {
-        Salts now = salts.apply(span);
-        spans.add(now.equals(span.salts) ? span : span.with(now));
-      }
-      changed.add(
-          spans.equals(part.spans)
-              ? part
-              : new Part(part.table, part.previous, List.copyOf(spans)));
+      List<Span> spans = part.spans.stream().map(span -> span.with(next.next())).toList();
+      changed.add(new Part(part.table, part.previous, spans));
     }
-    return changed.equals(parts) ? this : new TagSeal(receipt, readAt, List.copyOf(changed));
+    return new TagSeal(receipt, readAt, List.copyOf(changed));
   }
 }

@@ -4,13 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Octets;
 import io.isochron.catalog.state.SaltTree;
-import io.isochron.catalog.state.Salts;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
-import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
-import io.isochron.core.batch.Vector;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Scan;
 import java.security.DigestException;
@@ -21,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +29,12 @@ final class SpanWalk {
   /** What one delta did, and to how many versions. */
   record Change(long delta, Octets written, Octets ended, long versions) {}
 
-  /** What came of the whole walk. */
-  record Sums(List<Change> changes, Octets rows, long versions, long erased) {}
+  /**
+   * What came of the whole walk.
+   *
+   * @param oldest the lowest {@code sys_from} of any version
+   */
+  record Sums(List<Change> changes, Octets rows, long versions, long oldest) {}
 
   private final Schema schema;
   private final long first;
@@ -46,7 +46,7 @@ final class SpanWalk {
   private final OfDelta alive = new OfDelta(0);
   private final NavigableMap<Long, MessageDigest> watched = new TreeMap<>();
   private long versions;
-  private long erased;
+  private long oldest = Long.MAX_VALUE;
 
   private static final class OfDelta {
     final long delta;
@@ -78,20 +78,11 @@ final class SpanWalk {
    *
    * @param first what the span's deltas did up to here is left out
    */
-  SpanWalk(Schema schema, long first, long last, SaltTree tree, List<Salts.Stub> stubs) {
+  SpanWalk(Schema schema, long first, long last, SaltTree tree) {
     this.schema = schema;
     this.first = first;
     this.last = last;
     this.tree = tree;
-    for (Salts.Stub stub : stubs) {
-      if (stub.ended() == 0 || stub.ended() > first) {
-        erased++;
-        (stub.ended() == 0 ? alive : of(stub.ended())).ended().expect(stub.rank(), stub);
-        if (stub.written() > first) {
-          of(stub.written()).written().expect(stub.writtenRank(), stub);
-        }
-      }
-    }
   }
 
   /** The scan whose versions it is to be given. */
@@ -109,7 +100,18 @@ final class SpanWalk {
   }
 
   void add(VersionLines lines) {
-    walk(lines.versions(), (row, home, rank, _) -> leafOf(lines, row, home, rank));
+    LongVector from = lines.versions().longs(ColumnIds.SYS_FROM);
+    LongVector to = lines.versions().longs(ColumnIds.SYS_TO);
+    for (int row = 0; row < lines.versions().rows(); row++) {
+      OfDelta home = to.get(row) > last ? alive : of(to.get(row));
+      byte[] found = leafOf(lines, row, home, home.ended().count());
+      home.ended().add(found);
+      if (from.get(row) > first) {
+        of(from.get(row)).written().add(found);
+      }
+      oldest = Math.min(oldest, from.get(row));
+    }
+    versions += lines.versions().rows();
     if (!watched.isEmpty()) {
       glance(lines);
     }
@@ -138,81 +140,8 @@ final class SpanWalk {
     return new Octets(requireNonNull(watched.get(delta)).digest());
   }
 
-  /** The stubs of the versions that differ, or are missing, once a batch has been erased. */
-  List<Salts.Stub> stubs(Batch batch, Batch left) {
-    List<Salts.Stub> stubs = new ArrayList<>();
-    Vector[] before =
-        IntStream.of(schema.valueIds()).mapToObj(batch::column).toArray(Vector[]::new);
-    Vector[] after = IntStream.of(schema.valueIds()).mapToObj(left::column).toArray(Vector[]::new);
-    LongVector from = batch.longs(ColumnIds.SYS_FROM);
-    LongVector leftFrom = left.longs(ColumnIds.SYS_FROM);
-    BytesVector keys = batch.keys();
-    BytesVector leftKeys = left.keys();
-    int[] next = {0};
-    walk(
-        batch,
-        (row, home, rank, writtenRank) -> {
-          int at = next[0];
-          boolean stays =
-              at < left.rows()
-                  && leftFrom.get(at) == from.get(row)
-                  && keys.compare(row, leftKeys, at) == 0;
-          next[0] += stays ? 1 : 0;
-          if (!stays || losesValue(before, row, after, at)) {
-            Octets kept =
-                new Octets(leafOf(linesOf(batch.slice(row, row + 1)), 0, home, rank).clone());
-            stubs.add(
-                new Salts.Stub(
-                    home.delta,
-                    rank,
-                    from.get(row),
-                    writtenRank,
-                    kept,
-                    stays ? linesOf(left.slice(at, at + 1)).digestOf(0) : null));
-          }
-          return null;
-        });
-    return stubs;
-  }
-
-  private static boolean losesValue(Vector[] before, int row, Vector[] after, int at) {
-    for (int i = 0; i < before.length; i++) {
-      if (after[i].isNull(at) && !before[i].isNull(row)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  @FunctionalInterface
-  private interface Visitor {
-    byte @Nullable [] leaf(int row, OfDelta home, long rank, long writtenRank);
-  }
-
-  private void walk(Batch batch, Visitor visitor) {
-    LongVector froms = batch.longs(ColumnIds.SYS_FROM);
-    LongVector tos = batch.longs(ColumnIds.SYS_TO);
-    for (int row = 0; row < batch.rows(); row++) {
-      OfDelta home = tos.get(row) > last ? alive : of(tos.get(row));
-      Leaves written = froms.get(row) > first ? of(froms.get(row)).written() : null;
-      byte[] found =
-          visitor.leaf(
-              row, home, home.ended().nextRank(), written == null ? 0 : written.nextRank());
-      home.ended().add(found);
-      if (written != null) {
-        written.add(found);
-      }
-    }
-    versions += batch.rows();
-  }
-
   /** It holds until the next call. */
   private byte[] leafOf(VersionLines lines, int row, OfDelta home, long rank) {
-    Salts.Stub stub = home.ended().stub();
-    if (stub != null) {
-      Octets found = lines.digestOf(row);
-      return (found.equals(stub.remainder()) ? stub.leaf() : found).bytes();
-    }
     SaltTree.Block salts = home.salts;
     if (salts == null || !salts.has(rank)) {
       salts = tree.blockWith(home.delta, rank);
@@ -235,7 +164,7 @@ final class SpanWalk {
       Octets ended = each.ended == null ? Leaves.NONE : each.ended.finish();
       changes.add(new Change(each.delta, written, ended, count(each.written) + count(each.ended)));
     }
-    return new Sums(changes, alive.ended().finish(), versions, erased);
+    return new Sums(changes, alive.ended().finish(), versions, oldest);
   }
 
   private static long count(@Nullable Leaves leaves) {

@@ -207,11 +207,7 @@ public final class TagSealer {
     long after = head.delta();
     SpanWalk walk =
         new SpanWalk(
-            generation.schemaAt(through),
-            after,
-            through,
-            new SaltTree(after, through, salts),
-            List.of());
+            generation.schemaAt(through), after, through, new SaltTree(after, through, salts));
     effort.drain(evidence.versions(generation, walk.scan(generation)), walk::linesOf, walk::add);
     SpanWalk.Sums sums = walk.finish();
     DeltaRecords records = new DeltaRecords(evidence, through);

@@ -43,9 +43,9 @@ public final class Verifier {
    *
    * @param since every delta from this one up to the tag's has the rows that were sealed
    * @param versions how many were read in each place
-   * @param erased how many versions count by the digests that erasures left of them
+   * @param isWhole whether nothing that was sealed of it has gone
    */
-  public record Verified(String table, long since, long delta, long versions, long erased) {}
+  public record Verified(String table, long since, long delta, long versions, boolean isWhole) {}
 
   private record Difference(long delta, String words) {}
 
@@ -53,7 +53,7 @@ public final class Verifier {
   private record Task(String table, SealedSpan sealed, long until, Evidence evidence) {}
 
   /** How much of a span was checked. */
-  private record Checked(long since, long versions, long erased) {}
+  private record Checked(long since, long versions, long oldest) {}
 
   private final CatalogState state;
   private final Tag tag;
@@ -137,8 +137,11 @@ public final class Verifier {
   /**
    * Reads each generation in each of its places, and fails with {@code DAMAGED}, naming the first
    * delta that differs in any.
+   *
+   * @param accepted sealed history may be gone before this delta, and else it fails with {@code
+   *     HISTORY_GONE}. Nothing in a cluster can prove that a truncation was honest.
    */
-  public List<Verified> verify(Function<Table, List<? extends Evidence>> places) {
+  public List<Verified> verify(long accepted, Function<Table, List<? extends Evidence>> places) {
     List<Task> tasks = new ArrayList<>();
     spans.forEach(
         (table, all) -> {
@@ -169,9 +172,23 @@ public final class Verifier {
     if (first != null) {
       throw failure(first.words);
     }
-    return spans.entrySet().stream()
-        .map(it -> summary(it.getKey(), it.getValue(), checked))
-        .toList();
+    List<Verified> tables =
+        spans.entrySet().stream().map(it -> summary(it.getKey(), it.getValue(), checked)).toList();
+    requireAccepted(tables, accepted);
+    return tables;
+  }
+
+  private void requireAccepted(List<Verified> tables, long accepted) {
+    Verified shortest =
+        tables.stream()
+            .filter(it -> !it.isWhole && it.since > accepted)
+            .max(Comparator.comparingLong(Verified::since))
+            .orElse(null);
+    if (shortest != null) {
+      throw SqlState.HISTORY_GONE.error(
+          "tag \"%s\" verifies only in part: sealed history of \"%s\" before delta %d is gone, and proves nothing. If it was meant to go, add FROM DELTA %3$d, or --from-delta %3$d for a backup"
+              .formatted(tag.name(), shortest.table, shortest.since));
+    }
   }
 
   /** The catalog's word on a table's columns is checked only at a span's last delta. */
@@ -212,8 +229,7 @@ public final class Verifier {
             generation.schemaAt(span.through()),
             first,
             task.until,
-            new SaltTree(span.after(), span.through(), span.salts()),
-            span.salts().stubs());
+            new SaltTree(span.after(), span.through(), span.salts()));
     List<Long> snapshots =
         task.evidence.snapshots(generation).stream()
             .filter(it -> first <= it && isOfSpan(task.sealed, it) && it < task.until)
@@ -254,7 +270,7 @@ public final class Verifier {
     if (difference != null) {
       report.accept(difference);
     }
-    return new Checked(since, sums.versions(), sums.erased());
+    return new Checked(since, sums.versions(), sums.oldest());
   }
 
   /** The delta before a span may have other columns. Then the span before ends with it. */
@@ -277,8 +293,7 @@ public final class Verifier {
             generation.schemaAt(span.through()),
             delta,
             delta,
-            new SaltTree(delta, delta, Salts.NONE),
-            List.of());
+            new SaltTree(delta, delta, Salts.NONE));
     walk.watch(delta);
     effort.drain(
         task.evidence.versions(generation, walk.scan(generation)), walk::linesOf, walk::glance);
@@ -355,20 +370,36 @@ public final class Verifier {
   private Verified summary(String table, List<SealedSpan> all, Map<Octets, Checked> checked) {
     long since = tag.delta();
     long versions = 0;
-    long erased = 0;
     long reached = all.getLast().span().through();
     for (SealedSpan sealed : all.reversed()) {
       Checked part = checked.get(sealed.digest());
       if (part != null) {
         versions += part.versions;
-        erased += part.erased;
         if (sealed.span().through() == reached) {
           since = Math.max(part.since, isOfSpan(sealed, part.since) ? 0 : firstOf(sealed.span()));
           reached = part.since == sealed.span().after() ? part.since : -1;
         }
       }
     }
-    return new Verified(table, since, tag.delta(), versions, erased);
+    return new Verified(table, since, tag.delta(), versions, isWhole(all, checked));
+  }
+
+  /**
+   * The rows with which a span begins count under its columns, or as the last of the one before.
+   */
+  private static boolean isWhole(List<SealedSpan> all, Map<Octets, Checked> checked) {
+    long reached = -1;
+    for (SealedSpan sealed : all) {
+      Checked part = checked.get(sealed.digest());
+      long after = sealed.span().after();
+      if (part == null
+          || part.since > after
+          || part.oldest <= after && reached != after && !isOfSpan(sealed, after)) {
+        return false;
+      }
+      reached = sealed.span().through();
+    }
+    return true;
   }
 
   private IsochronException failure(String why) {

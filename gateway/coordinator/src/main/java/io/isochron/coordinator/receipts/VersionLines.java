@@ -1,6 +1,5 @@
 package io.isochron.coordinator.receipts;
 
-import io.isochron.catalog.state.Octets;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
@@ -12,7 +11,6 @@ import io.isochron.core.schema.Schema;
 import io.isochron.pgvalues.StoredForms;
 import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -52,9 +50,5 @@ record VersionLines(Batch versions, byte[] text, int[] starts) {
 
   void addTo(MessageDigest sha, int row) {
     sha.update(text, starts[row], starts[row + 1] - starts[row]);
-  }
-
-  Octets digestOf(int row) {
-    return Octets.digestOf(Arrays.copyOfRange(text, starts[row], starts[row + 1]));
   }
 }

@@ -1,13 +1,11 @@
 package io.isochron.coordinator.receipts;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.state.Actor;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
-import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Octets;
 import io.isochron.catalog.state.SaltTree;
 import io.isochron.catalog.state.Salts;
@@ -15,7 +13,6 @@ import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.TagSeal;
-import io.isochron.catalog.state.Withheld;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
@@ -29,7 +26,6 @@ import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Scan;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -38,7 +34,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One table, whose delta d replaces the row with the key d modulo {@link #KEYS}. */
 class VerifierTest {
@@ -68,6 +63,7 @@ class VerifierTest {
   private Map<Integer, Table> others = Map.of();
   private Map<String, Tag> tags = Map.of();
   private long last;
+  private long accepted;
   private long forgedAt = SNAPSHOT;
   private UnaryOperator<Batch> inSnapshot = it -> it;
 
@@ -179,33 +175,13 @@ class VerifierTest {
   private Verifier.Verified verify(UnaryOperator<Batch> change) {
     String receipt = tags.get("end").seal().receipt().hex();
     return new Verifier(state(), "end", receipt, effort)
-        .verify(_ -> List.of(evidence(change)))
+        .verify(accepted, _ -> List.of(evidence(change)))
         .getFirst();
-  }
-
-  /** As the catalog's rule does. */
-  private void erase(UnaryOperator<Batch> before, UnaryOperator<Batch> erasure) {
-    Iterator<Withheld.OfSpan> kept =
-        Withholding.of(
-                state(),
-                new LogicalTable(List.of(table)),
-                (_, it) -> erasure.apply(it),
-                evidence(before),
-                effort)
-            .spans()
-            .iterator();
-    Tag tag = tags.get("end");
-    TagSeal changed =
-        tag.seal()
-            .withSalts(
-                it ->
-                    new SaltTree(it.after(), it.through(), it.salts())
-                        .forget(kept.next().stubs(), it.reach(table)));
-    tags = Map.of("end", tag.with(changed));
   }
 
   private void truncate(long floor) {
     table = table.withHistory(table.history().raisedTo(floor, floor));
+    accepted = floor;
   }
 
   @Test
@@ -213,7 +189,7 @@ class VerifierTest {
     last = 1002;
     Digests digests = new Digests();
     Salts salts = Salts.of(new Octets(new byte[SaltTree.BYTES]));
-    SpanWalk walk = new SpanWalk(SCHEMA, 0, last, new SaltTree(0, last, salts), List.of());
+    SpanWalk walk = new SpanWalk(SCHEMA, 0, last, new SaltTree(0, last, salts));
     evidence(it -> it).versions(table, walk.scan(table)).forEach(it -> walk.add(walk.linesOf(it)));
     SpanWalk.Sums sums = walk.finish();
     TagSeal.Mark head = digests.head(Digests.BEGINNING, 0, last, SCHEMA);
@@ -231,7 +207,7 @@ class VerifierTest {
   @Test
   void theFirstOfSeveralChangedDeltasIsNamed() {
     seal(2500);
-    assertThat(verify(it -> it)).isEqualTo(new Verifier.Verified("t", 1, 2500, 2500, 0));
+    assertThat(verify(it -> it)).isEqualTo(new Verifier.Verified("t", 1, 2500, 2500, true));
     assertThatThrownBy(() -> verify(it -> setting(2400, 0L).apply(setting(700, null).apply(it))))
         .hasMessageContaining("delta 700 is the first");
     assertThatThrownBy(() -> verify(without(2001))).hasMessageContaining("delta 2001 is the first");
@@ -286,6 +262,8 @@ class VerifierTest {
     seal(2500);
     assertThat(verify(it -> it).since()).isEqualTo(1800);
     table = with(1, "t", backfilled(1), plain(1801));
+    assertThatThrownBy(() -> verify(it -> it)).hasMessageContaining("FROM DELTA 1801");
+    accepted = 1801;
     assertThat(verify(it -> it).since()).isEqualTo(1801);
   }
 
@@ -332,23 +310,30 @@ class VerifierTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No receipt vouches for a stub, which is younger than it",
-      withExceptions = AssertionError.class)
-  void aChangedValueThatAForgedStubPassesOffAsAnErasureFails() {
+  void changedHistoryThatIsPassedOffAsTruncatedFails() {
     seal(2500);
-    erase(it -> it, setting(2301, null));
-    Tag tag = tags.get("end");
-    Salts salts = tag.salts().getFirst();
-    Salts.Stub real = salts.stubs().getFirst();
-    Octets line = Octets.digestOf("2301\t301\t5\n".getBytes(UTF_8));
-    Salts.Stub forged =
-        new Salts.Stub(
-            real.ended(), real.rank(), real.written(), real.writtenRank(), real.leaf(), line);
-    tags =
-        Map.of(
-            "end", tag.withSalts(List.of(new Salts(salts.floor(), salts.keys(), List.of(forged)))));
-    assertThatThrownBy(() -> verify(setting(2301, 5L))).hasMessageContaining("does not verify");
+    truncate(1800);
+    for (long tooEarly : List.of(0L, 1799L)) {
+      accepted = tooEarly;
+      assertThatThrownBy(() -> verify(setting(700, 0L)))
+          .hasMessageContaining("only in part")
+          .hasMessageContaining("FROM DELTA 1800");
+    }
+  }
+
+  @Test
+  void anEarlierSpanThatHasLostItsSaltsCountsAsGone() {
+    List<Salts> salts = seal(60_000).salts();
+    tags = Map.of("end", tags.get("end").withSalts(List.of(Salts.NONE, salts.getLast())));
+    assertThatThrownBy(() -> verify(setting(700, 0L))).hasMessageContaining("FROM DELTA 50000");
+  }
+
+  @Test
+  void historyThatWasGoneBeforeTheSealNeedsNoAcceptance() {
+    truncate(1800);
+    seal(2500);
+    accepted = 0;
+    assertThat(verify(it -> it)).isEqualTo(new Verifier.Verified("t", 1800, 2500, 1700, true));
   }
 
   @Test
@@ -370,44 +355,18 @@ class VerifierTest {
     assertThatThrownBy(() -> verify(setting(50_002, 0L)))
         .hasMessageContaining("one of the deltas 50001 to 50004");
     truncate(50_001);
+    assertThatThrownBy(() -> verify(it -> it)).hasMessageContaining("FROM DELTA 50004");
+    accepted = 50_004;
     assertThat(verify(it -> it).since()).isEqualTo(50_004);
   }
 
   @Test
-  void anErasureLeavesEveryOtherRowVerifiedAndItsOwnSaltsForgotten() {
-    Salts whole = seal(2500).salts().getFirst();
-    truncate(1100);
-    UnaryOperator<Batch> first =
-        it -> without(1300).apply(without(2300).apply(setting(2301, null).apply(it)));
-    assertThatThrownBy(() -> verify(first)).hasMessageContaining("does not verify");
-    erase(it -> it, first);
-    assertThat(verify(first).erased()).isEqualTo(3);
-    assertThatThrownBy(() -> verify(it -> it)).hasMessageContaining("does not verify");
-    assertThatThrownBy(() -> verify(it -> setting(2301, 5L).apply(first.apply(it))))
-        .hasMessageContaining("delta 2301 is the first");
-    assertThatThrownBy(() -> verify(it -> setting(2302, 5L).apply(first.apply(it))))
-        .hasMessageContaining("delta 2302 is the first");
-
-    UnaryOperator<Batch> second = it -> without(2301).apply(without(2299).apply(it));
-    erase(first, second);
-    assertThat(verify(it -> second.apply(first.apply(it))).erased()).isEqualTo(4);
-
-    SaltTree before = new SaltTree(0, 2500, whole);
-    SaltTree after = new SaltTree(0, 2500, tags.get("end").salts().getFirst());
-    byte[] forgotten = new byte[SaltTree.BYTES];
-    for (long rank = 0; rank < KEYS; rank++) {
-      assertThat(salt(after, 0, rank))
-          .isEqualTo(rank >= 299 && rank <= 301 ? forgotten : salt(before, 0, rank));
-    }
-    for (long delta = 1; delta <= 2500; delta++) {
-      assertThat(salt(after, delta, 0))
-          .isEqualTo(delta <= 1100 || delta == 2300 ? forgotten : salt(before, delta, 0));
-    }
-  }
-
-  private static byte[] salt(SaltTree tree, long ended, long rank) {
-    SaltTree.Block block = tree.blockWith(ended, rank);
-    return Arrays.copyOfRange(
-        block.salts(), block.offsetOf(rank), block.offsetOf(rank) + SaltTree.BYTES);
+  void theKeysAfterAFloorLeadToNoSaltOfATruncatedVersion() {
+    SaltTree tree = new SaltTree(100, 112, Salts.of(new Octets(new byte[SaltTree.BYTES])));
+    assertThat(tree.keysAfter(100)).extracting(Salts.Key::path).containsExactly("");
+    assertThat(tree.keysAfter(102))
+        .extracting(Salts.Key::path)
+        .containsExactly("0000", "0011", "01", "1");
+    assertThat(tree.keysAfter(112)).extracting(Salts.Key::path).containsExactly("0000");
   }
 }

@@ -14,6 +14,7 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import io.isochron.pgvalues.ValueFormats;
+import java.security.MessageDigest;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
@@ -69,7 +70,9 @@ class VersionLinesTest {
         new Batch(1, new int[] {other.id()}, new Vector[] {value})
             .with(ColumnIds.KEY, BytesVector.of(key))
             .with(ColumnIds.SYS_FROM, LongVector.filled(3, 1));
-    return VersionLines.of(new Schema(List.of(id, other), List.of(id.id())), version).digestOf(0);
+    MessageDigest sha = Octets.sha256();
+    VersionLines.of(new Schema(List.of(id, other), List.of(id.id())), version).addTo(sha, 0);
+    return new Octets(sha.digest());
   }
 
   @ParameterizedTest(name = "{0}")

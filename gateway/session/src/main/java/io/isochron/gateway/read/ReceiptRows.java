@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
+import io.isochron.catalog.state.SaltTree;
 import io.isochron.catalog.state.Salts;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
@@ -58,14 +59,19 @@ final class ReceiptRows {
   private static List<@Nullable Object> row(Tag tag, String table, SealedSpan sealed) {
     TagSeal.Span span = sealed.span();
     Table generation = sealed.generation();
-    Salts salts = span.salts();
+    Long reach = span.reach(generation);
+    // The salts of truncated versions would serve only to test guesses at them.
+    List<Salts.Key> salts =
+        reach == null
+            ? List.of()
+            : new SaltTree(span.after(), span.through(), span.salts()).keysAfter(reach);
     return Cells.row(
         tag.name(),
         table,
         generation.nameAt(span.through()),
         span.after(),
         span.through(),
-        span.reach(generation),
+        reach,
         generation.createdAt(),
         Digests.columns(generation.schemaAt(span.through())),
         sealed.previous().hex(),
@@ -73,18 +79,7 @@ final class ReceiptRows {
         span.rows().hex(),
         json(span.marks(), it -> "[%d,\"%s\"]".formatted(it.delta(), it.digest())),
         span.thinned(),
-        json(salts.keys(), it -> "[\"%s\",\"%s\"]".formatted(it.path(), it.secret())),
-        json(
-            salts.stubs(),
-            it ->
-                "[%d,%d,%d,%d,\"%s\",%s]"
-                    .formatted(
-                        it.ended(),
-                        it.rank(),
-                        it.written(),
-                        it.writtenRank(),
-                        it.leaf(),
-                        it.remainder() == null ? "null" : "\"" + it.remainder() + "\"")));
+        json(salts, it -> "[\"%s\",\"%s\"]".formatted(it.path(), it.secret())));
   }
 
   private static <T> String json(List<T> items, Function<T, String> item) {

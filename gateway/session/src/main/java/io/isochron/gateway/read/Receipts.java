@@ -4,7 +4,6 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
-import io.isochron.catalog.state.Salts;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TagSeal;
@@ -12,7 +11,6 @@ import io.isochron.coordinator.receipts.Effort;
 import io.isochron.coordinator.receipts.LiveCopies;
 import io.isochron.coordinator.receipts.TagSealer;
 import io.isochron.coordinator.receipts.Verifier;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.gateway.session.CatalogView;
@@ -31,8 +29,7 @@ public final class Receipts {
           new ResultColumn("table_name", DataType.TEXT),
           new ResultColumn("from_delta", DataType.BIGINT),
           new ResultColumn("delta", DataType.BIGINT),
-          new ResultColumn("versions", DataType.BIGINT),
-          new ResultColumn("erased_versions", DataType.BIGINT));
+          new ResultColumn("versions", DataType.BIGINT));
 
   private Receipts() {}
 
@@ -66,35 +63,17 @@ public final class Receipts {
       throw CatalogView.uncommitted(
           "tag \"%s\" is of this transaction".formatted(statement.name()));
     }
-    while (true) {
-      Rights rights = session.rights(state);
-      for (int id : state.tag(statement.name()).tables()) {
-        if (!rights.has(Right.SELECT, Securable.table(id))) {
-          rights.require(Right.AUDIT, Securable.table(id));
-        }
-      }
-      try {
-        return verify(session, new Verifier(state, statement.name(), receipt, effort(session)));
-      } catch (IsochronException e) {
-        // An erasure changes the rows and the salts together, and it has only the old salts.
-        CatalogState before = state;
-        state = e.state() == SqlState.DAMAGED ? session.fresh() : before;
-        if (salts(before).equals(salts(state))) {
-          throw e;
-        }
+    Rights rights = session.rights(state);
+    for (int id : state.tag(statement.name()).tables()) {
+      if (!rights.has(Right.SELECT, Securable.table(id))) {
+        rights.require(Right.AUDIT, Securable.table(id));
       }
     }
-  }
-
-  private static List<Salts> salts(CatalogState state) {
-    return state.tags().values().stream().flatMap(tag -> tag.salts().stream()).toList();
-  }
-
-  private static Result verify(SessionState session, Verifier verifier) {
+    Verifier verifier = new Verifier(state, statement.name(), receipt, effort(session));
     LiveCopies copies = copies(session);
     List<Verifier.Verified> tables;
     try (var _ = session.cluster().reads().holdHistory(verifier.generations())) {
-      tables = verifier.verify(copies::each);
+      tables = verifier.verify(statement.fromDelta(), copies::each);
     }
     if (!copies.missed().isEmpty()) {
       session.warn(
@@ -105,7 +84,7 @@ public final class Receipts {
     return Cells.result(
         COLUMNS,
         tables.stream()
-            .map(it -> Cells.row(it.table(), it.since(), it.delta(), it.versions(), it.erased()))
+            .map(it -> Cells.row(it.table(), it.since(), it.delta(), it.versions()))
             .toList());
   }
 }

@@ -142,7 +142,7 @@ enum SysView {
   TAGS(
       "name delta tables user_name created_at digest", TEXT, BIGINT, TEXT, TEXT, TIMESTAMPTZ, TEXT),
   RECEIPTS(
-      "tag_name table_name name_then after_delta through_delta from_delta built_by table_columns previous_digest digest rows_digest marks thinned salts stubs",
+      "tag_name table_name name_then after_delta through_delta from_delta built_by table_columns previous_digest digest rows_digest marks thinned salts",
       TEXT,
       TEXT,
       TEXT,
@@ -156,7 +156,6 @@ enum SysView {
       TEXT,
       TEXT,
       BOOLEAN,
-      TEXT,
       TEXT),
   CONSUMERS(
       "name delta tables state deltas_behind max_lag user_name created_at advanced_at table_origins",

@@ -137,7 +137,8 @@ public sealed interface Statement {
   record CreateTag(String name, @Nullable Long delta, List<TableName> tables, boolean sealed)
       implements Statement {}
 
-  record VerifyTag(String name, String digest) implements Statement {}
+  /** Sealed history may be gone before {@code fromDelta}, which is 0 unless it was named. */
+  record VerifyTag(String name, String digest, long fromDelta) implements Statement {}
 
   record DropTag(String name, boolean ifExists) implements Statement {}
 

@@ -96,7 +96,8 @@ public final class TableStatements {
       tokens.expect("tag");
       String name = tokens.name();
       tokens.expect("digest");
-      return new Statement.VerifyTag(name, tokens.string());
+      String digest = tokens.string();
+      return new Statement.VerifyTag(name, digest, tokens.at("from") ? delta("from", "delta") : 0);
     }
     if (tokens.accept("drop", "tag")) {
       boolean ifExists = tokens.accept("if", "exists");

@@ -42,6 +42,9 @@ public final class Notary {
   private final List<Long> deltas = new ArrayList<>();
   private int names;
 
+  /** It has never asked for history from this delta on to go. */
+  private long kept;
+
   public Notary(Link link, RandomGenerator random, int number) {
     this.link = link;
     this.random = random;
@@ -107,9 +110,15 @@ public final class Notary {
 
   private String ofHistory(long past) {
     return switch (random.nextInt(4)) {
-      case 0 -> "TRUNCATE HISTORY BEFORE DELTA " + past;
-      case 1 ->
-          "SET (retain_history = '%d deltas', keep_between_tags = false)".formatted(Steps.RETAINED);
+      case 0 -> {
+        kept = Math.max(kept, past);
+        yield "TRUNCATE HISTORY BEFORE DELTA " + past;
+      }
+      case 1 -> {
+        kept = Long.MAX_VALUE;
+        yield "SET (retain_history = '%d deltas', keep_between_tags = false)"
+            .formatted(Steps.RETAINED);
+      }
       default -> "ARCHIVE HISTORY BEFORE DELTA " + past;
     };
   }
@@ -145,7 +154,7 @@ public final class Notary {
   private void verify(Link through, String tag) {
     String receipt = requireNonNull(receipts.get(tag));
     Lives.require(digestOf(through, tag).equals(receipt), "a receipt has changed", tag);
-    String verify = "VERIFY TAG %s DIGEST '%s'";
+    String verify = "VERIFY TAG %s DIGEST '%s' FROM DELTA " + kept;
     Lives.require(isRefused(through, "DROP TAG " + tag, "42501"), "a sealed tag was dropped", tag);
     Lives.require(
         isRefused(through, verify.formatted(tag, new StringBuilder(receipt).reverse()), "XX001"),
@@ -155,8 +164,11 @@ public final class Notary {
       Lives.require(
           through.run(verify.formatted(tag, receipt)).size() == 1, "no table was verified", tag);
     } catch (Link.Refused e) {
+      String message = String.valueOf(e.getMessage());
       Lives.require(
-          !e.state.equals("XX001"), "a receipt does not verify", String.valueOf(e.getMessage()));
+          !e.state.equals("XX001") && !message.contains("only in part"),
+          "a receipt does not verify",
+          message);
       throw e;
     }
   }
