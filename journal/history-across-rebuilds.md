@@ -14,7 +14,7 @@ None of the others was built, so there are no figures to compare.
 The plan is a `UNION ALL` of the generations, cast as `RESTORE` casts them, and two windows over the rows that look alike. A version that ends at a rebuild and one that begins there become one.
 Rows are matched by all their values and not by a key, since the key may be what changed. `changes()` is one more window, by the last key.
 
-- Equal rows would be paired at random. So generations that share a key, hidden or not, are joined up first, by that. Where the key changes, equal rows are [paired in turn](bugs/alike-rows-across-a-rebuild.md).
+- Equal rows would be paired at random. So generations that share a key, hidden or not, are joined up first, by that. Where the key changes, equal rows are [paired by the new key, or refused](bugs/alike-rows-across-a-rebuild.md) if the order would show.
 - A condition did not pass through a window, so one invoice's history would have sorted the whole table. Now any condition on a window's partition does, in every query.
 - `each_change()` still refuses. Followers are told of a rebuild, and copy the table again.
 

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code FOR SYSTEM_TIME ALL} and {@code changes()} across changes of type, key and shards. */
 class RebuiltHistoryTest extends WithUsers {
@@ -154,6 +155,56 @@ class RebuiltHistoryTest extends WithUsers {
     one.run("ALTER TABLE # DROP COLUMN id");
     one.run("ALTER TABLE # SET (shards = 2)");
     assertThat(versions("#", "n")).isEqualTo("10,0,null;10,1,null;10,2,null;10,2,null;20,0,null");
+  }
+
+  @Test
+  void alikeRowsArePairedByAKeyThatHasSinceBeenDropped() throws SQLException {
+    one.run("UPSERT INTO # VALUES (3, 'a', 10)");
+    one.run("UPSERT INTO # VALUES (4, 'a', 10)");
+    one.run("ALTER TABLE # ALTER id TYPE NUMERIC(20, 1)");
+    one.run("ALTER TABLE # SET (shards = 2)");
+    one.run("DELETE FROM # WHERE id = 4");
+    one.run("ALTER TABLE # ALTER id TYPE TEXT");
+    one.run("DELETE FROM # WHERE id = '3.0'");
+    one.run("ALTER TABLE # DROP COLUMN id");
+    assertThat(versions("#", "n")).isEqualTo("10,0,null;10,1,7;10,2,5;20,0,null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; DELETE FROM # WHERE id = 3; ALTER TABLE # DROP COLUMN id; COMMIT",
+        "ALTER TABLE # DROP CONSTRAINT #_pkey / DELETE FROM # WHERE id = 3 / ALTER TABLE # DROP COLUMN id",
+        "ALTER TABLE # ALTER id TYPE BIGINT USING -id / DELETE FROM # WHERE id = -3 / ALTER TABLE # DROP COLUMN id",
+        "ALTER TABLE # ALTER id TYPE TEXT / ALTER TABLE # DROP CONSTRAINT #_pkey / DELETE FROM # WHERE id = '3' / ALTER TABLE # DROP COLUMN id"
+      })
+  void alikeRowsThatNothingPairsAreRefused(String script) throws SQLException {
+    one.run("UPSERT INTO # VALUES (3, 'a', 10)");
+    long last = 0;
+    for (String statement : script.split(" / ", -1)) {
+      last = one.commit(statement);
+    }
+    two.refuses(
+        SqlState.NOT_SUPPORTED,
+        "SELECT n FROM # FOR SYSTEM_TIME ALL WHERE sys_to IS NULL AND sys_from = " + loaded);
+    assertThat(two.run("SELECT sys_from FROM # FOR SYSTEM_TIME ALL WHERE n = 20")).isNotEmpty();
+    one.run("ALTER TABLE # TRUNCATE HISTORY BEFORE DELTA " + last);
+    assertThat(two.run("SELECT n FROM # FOR SYSTEM_TIME ALL ORDER BY 1")).isEqualTo("10;20");
+  }
+
+  @Test
+  void aHiddenKeyIsNotGivenTheAuthorOfARowThatOnlyLookedAlike() throws SQLException {
+    long both = one.commit("UPSERT INTO # VALUES (3, 'a', 10)");
+    one.run("ALTER TABLE # DROP CONSTRAINT #_pkey");
+    long keyless = one.commit("UPDATE # SET n = id WHERE id = 2");
+    one.run("UPDATE # SET n = id WHERE id <> 2");
+    long last = one.commit("ALTER TABLE # DROP COLUMN id");
+    assertThat(versions("#", "n")).isEqualTo("1,4,null;2,3,null;3,4,null;10,0,4;10,1,4;20,0,3");
+    two.refuses(SqlState.NOT_SUPPORTED, "SELECT sys_row, sys_from FROM # FOR SYSTEM_TIME ALL");
+    String query = "SELECT n, sys_replaced - %d FROM changes('#', %d, %d)";
+    two.refuses(SqlState.NOT_SUPPORTED, query.formatted(loaded, both, last));
+    assertThat(two.run(query.formatted(loaded, keyless, last) + " ORDER BY 1"))
+        .isEqualTo("1,2;3,2");
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.isochron.sql.statement.TableName;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,9 +122,17 @@ public interface Tables {
    *
    * @param createdAt the rebuild that began it, or 0 for the first that is read
    * @param values over its columns, one for each column of the table that is read
+   * @param nextKey by id, the next generation's key columns that it has too, and the table that is
+   *     read has not. They are over its columns, in their next types
    */
   record Generation(
-      int id, Schema schema, long createdAt, long first, long last, List<Expr> values) {
+      int id,
+      Schema schema,
+      long createdAt,
+      long first,
+      long last,
+      List<Expr> values,
+      SortedMap<Integer, Expr> nextKey) {
     /** As a first delta, the oldest that is retained. */
     public static final long OLDEST = -1;
 

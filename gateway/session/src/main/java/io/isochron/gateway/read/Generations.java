@@ -14,6 +14,8 @@ import io.isochron.sql.Tables.Generation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Finds the generations that a read of a table's versions or changes must cross. */
 final class Generations {
@@ -90,7 +92,20 @@ final class Generations {
         values.add(OldValues.inLatestType(whole, columnsAt, stored, column));
       }
     }
-    return new Generation(table.id(), then, createdAt, first, last, values);
+    return new Generation(table.id(), then, createdAt, first, last, values, nextKey(table, then));
+  }
+
+  private SortedMap<Integer, Expr> nextKey(Table table, Schema then) {
+    SortedMap<Integer, Expr> key = new TreeMap<>();
+    for (Column column :
+        whole.at(table.droppedAt()).map(it -> it.schema().keyColumns()).orElse(List.of())) {
+      Column old = OldValues.counterpart(column, then).orElse(null);
+      if (old != null && OldValues.counterpart(column, whole.latest().schema()).isEmpty()) {
+        Expr stored = new Expr.Input(then.columns().indexOf(old), old.type());
+        key.put(column.id(), OldValues.converted(stored, column.type()));
+      }
+    }
+    return key;
   }
 
   /** What versions show that are older than a column. Before format 5, only a backfill says. */

@@ -25,6 +25,8 @@ import io.isochron.sql.logical.Relation;
 import io.isochron.sql.logical.Workspace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -48,10 +50,29 @@ final class RebuiltHistory {
           all.get(width + 2));
     }
 
+    Versions with(List<Expr> others) {
+      return new Versions(node, others, from, to, shard);
+    }
+
+    Versions plus(List<Expr> link, List<Expr> tail, Expr doubt, List<Expr> head) {
+      return with(
+          Stream.of(values, link, tail, List.of(doubt), head).flatMap(List::stream).toList());
+    }
+
     Relation all() {
       return unnamed(node, Stream.concat(values.stream(), Stream.of(from, to, shard)).toList());
     }
   }
+
+  /**
+   * Versions from one change of key to another.
+   *
+   * @param head what pairs a version with those before the first change, or NULL if it began later
+   * @param tail the same for the last change
+   * @param doubt whether a version may have been given the {@code sys_from} of one that is equal in
+   *     all but its hidden key
+   */
+  private record Run(Versions versions, List<Expr> head, List<Expr> tail, Expr doubt) {}
 
   /** Collects the calls over one window. */
   private final class Window {
@@ -59,6 +80,24 @@ final class RebuiltHistory {
 
     Expr call(String name, Frame frame, Expr... arguments) {
       return add(Functions.window(name, List.of(arguments), Expr.Literal.TRUE, frame));
+    }
+
+    Expr countSoFar(Expr condition) {
+      return add(Functions.window("count", List.of(), condition, SO_FAR));
+    }
+
+    /** Whether the rows that meet a condition differ in any of some values, NULL apart. */
+    Expr differ(Expr condition, Expr delta, List<Expr> key) {
+      List<Expr> differences = new ArrayList<>();
+      for (Expr value :
+          concat(List.of(delta), ExprTrees.map(key, it -> Exprs.cast(it, DataType.TEXT)))) {
+        differences.add(
+            Exprs.compare(
+                Comparison.GREATER,
+                add(Functions.window("max", List.of(value), condition, WHOLE)),
+                add(Functions.window("min", List.of(value), condition, WHOLE))));
+      }
+      return isTrue(Exprs.or(differences));
     }
 
     Expr count(Expr condition) {
@@ -89,7 +128,7 @@ final class RebuiltHistory {
 
   /** What a scan of {@code FOR SYSTEM_TIME ALL} gives. */
   Relation versions(List<ScanColumn> wanted) {
-    Versions all = versions();
+    Versions all = versions(_ -> Expr.Literal.TRUE);
     return unnamed(
         all.node,
         wanted.stream()
@@ -107,7 +146,7 @@ final class RebuiltHistory {
 
   /** What a scan of {@code changes()} gives, by the last generation's key. */
   Relation changes(List<ScanColumn> wanted) {
-    Versions all = versions();
+    Versions all = versions(to -> Exprs.not(new Expr.IsNull(to)));
     List<Expr> key = schema.keyIds().stream().map(id -> all.values.get(place(id))).toList();
     long after = generations.getFirst().first();
     Expr isOld = Exprs.compare(Comparison.LESS_OR_EQUAL, all.from, number(after));
@@ -170,38 +209,144 @@ final class RebuiltHistory {
   /**
    * Rows that look alike today are told apart by the key that they had, so the generations that
    * share one are joined up first.
+   *
+   * @param needsHiddenKey by a version's end, whether it matters which hidden key is its own
    */
-  private Versions versions() {
-    List<Versions> runs = new ArrayList<>();
-    List<Expr> between = new ArrayList<>();
+  private Versions versions(UnaryOperator<Expr> needsHiddenKey) {
+    List<Run> runs = new ArrayList<>();
+    List<Long> between = new ArrayList<>();
     for (int first = 0, end; first < generations.size(); first = end) {
       end = first + 1;
       while (end < generations.size() && key(first).equals(key(end))) {
         end++;
       }
-      List<Versions> run = new ArrayList<>();
-      List<Expr> within = new ArrayList<>();
-      for (int nth = first; nth < end; nth++) {
-        run.add(scan(nth));
-        if (nth > 0) {
-          (nth > first ? within : between).add(number(generations.get(nth).createdAt()));
-        }
+      if (first > 0) {
+        between.add(generations.get(first).createdAt());
       }
-      runs.add(joinedUp(run, within, true));
+      runs.add(underOneKey(first, end));
     }
-    return acrossKeys(runs, between);
+    Run run = acrossKeys(runs, between);
+    Versions all = run.versions;
+    List<Expr> values = new ArrayList<>(all.values);
+    if (runs.size() > 1 && values.size() > schema.visibleColumns().size()) {
+      Expr hidden = values.removeLast();
+      Expr isUnknown = Exprs.and(List.of(run.doubt, needsHiddenKey.apply(all.to)));
+      values.add(either(isUnknown, unpaired(between.getLast(), hidden.type()), hidden));
+    }
+    return all.with(values);
+  }
+
+  /** Of the generations from one up to another, which is left out. */
+  private Run underOneKey(int first, int end) {
+    List<Expr> nextKey =
+        end == generations.size()
+            ? List.of()
+            : List.copyOf(generations.get(end - 1).nextKey().values());
+    List<Versions> parts = new ArrayList<>();
+    List<Expr> rebuilds = new ArrayList<>();
+    for (int nth = first; nth < end; nth++) {
+      parts.add(scan(nth, nth == end - 1 ? nextKey : nulls(nextKey)));
+      rebuilds.add(number(generations.get(nth).createdAt()));
+    }
+    Expr began = rebuilds.removeFirst();
+    int width = schema.columns().size();
+    int keyed = width + key(first).size();
+    Versions all = union(parts);
+    if (!rebuilds.isEmpty()) {
+      all = joinedUp(all, rebuilds, ExprTrees.map(all.values.subList(0, keyed), Looks::asShown), 0);
+    }
+    List<Expr> head = new ArrayList<>();
+    for (int id : first == 0 ? Set.<Integer>of() : generations.get(first - 1).nextKey().keySet()) {
+      Expr value = all.values.get(width + generations.get(first).schema().keyIds().indexOf(id));
+      head.add(only(Exprs.compare(Comparison.EQUAL, all.from, began), value));
+    }
+    return new Run(
+        all.with(all.values.subList(0, width)),
+        head,
+        all.values.subList(keyed, all.values.size()),
+        Expr.Literal.FALSE);
   }
 
   /** One rebuild at a time, since rows that are alike must be counted on each side of it. */
-  private Versions acrossKeys(List<Versions> runs, List<Expr> between) {
+  private Run acrossKeys(List<Run> runs, List<Long> between) {
     if (runs.size() == 1) {
       return runs.getFirst();
     }
     int half = runs.size() / 2;
-    Versions earlier = acrossKeys(runs.subList(0, half), between.subList(0, half - 1));
-    Versions later =
-        acrossKeys(runs.subList(half, runs.size()), between.subList(half, between.size()));
-    return joinedUp(List.of(earlier, later), List.of(between.get(half - 1)), false);
+    Run earlier = acrossKeys(runs.subList(0, half), between.subList(0, half - 1));
+    Run later = acrossKeys(runs.subList(half, runs.size()), between.subList(half, between.size()));
+    return paired(earlier, later, between.get(half - 1));
+  }
+
+  /** Rows that nothing tells apart are paired in turn, unless another order would show. */
+  private Run paired(Run earlier, Run later, long rebuild) {
+    Versions all =
+        union(
+            List.of(
+                earlier.versions.plus(earlier.tail, nulls(later.tail), earlier.doubt, earlier.head),
+                later.versions.plus(later.head, later.tail, later.doubt, nulls(earlier.head))));
+    int width = schema.columns().size();
+    int tailAt = width + later.head.size();
+    int doubtAt = tailAt + later.tail.size();
+    List<Expr> head = all.values.subList(doubtAt + 1, all.values.size());
+    List<Expr> alike =
+        ExprTrees.map(
+            concat(
+                all.values.subList(0, schema.visibleColumns().size()),
+                all.values.subList(width, tailAt)),
+            Looks::asShown);
+    List<Expr> rebuilds = List.of(number(rebuild));
+    Expr isCopy = Exprs.in(all.from, rebuilds);
+    Expr isCopied = isTrue(Exprs.in(all.to, rebuilds));
+
+    Window group = new Window();
+    Expr olds = group.count(isCopied);
+    Expr news = group.count(isCopy);
+    Expr oldsDiffer = group.differ(isCopied, all.from, head);
+    Expr newsDiffer =
+        group.differ(
+            isCopy,
+            Exprs.coalesce(List.of(all.to, number(0))),
+            all.values.subList(tailAt, doubtAt));
+    Expr wouldShow =
+        Exprs.or(
+            List.of(
+                Exprs.and(List.of(oldsDiffer, newsDiffer)),
+                Exprs.and(List.of(oldsDiffer, isMore(olds, news), isMore(news, number(0)))),
+                Exprs.and(List.of(newsDiffer, isMore(news, olds), isMore(olds, number(0))))));
+    Expr turn = either(isCopy, group.countSoFar(isCopy), group.countSoFar(isCopied));
+    Expr mayBeAnothers =
+        Exprs.and(
+            List.of(
+                isCopy,
+                isMore(olds, number(0)),
+                Exprs.or(List.of(oldsDiffer, isMore(news, olds)))));
+    List<Expr> values = new ArrayList<>(all.values);
+    values.set(doubtAt, Exprs.or(List.of(values.get(doubtAt), mayBeAnothers)));
+    Node counted =
+        group.over(all.node, concat(alike, List.of(Exprs.or(List.of(isCopy, isCopied)))), all.from);
+
+    // As a part of the partition, the refusal comes before any condition on a version's deltas.
+    Expr certainTurn = either(wouldShow, unpaired(rebuild, turn.type()), turn);
+    Versions joined =
+        joinedUp(
+            new Versions(counted, values, all.from, all.to, all.shard),
+            rebuilds,
+            concat(alike, List.of(certainTurn)),
+            head.size());
+    return new Run(
+        joined.with(joined.values.subList(0, width)),
+        joined.values.subList(doubtAt + 1, values.size()),
+        joined.values.subList(tailAt, doubtAt),
+        joined.values.get(doubtAt));
+  }
+
+  private Expr unpaired(long rebuild, DataType type) {
+    return new Expr.Raise(
+        SqlState.NOT_SUPPORTED,
+        "delta %d changed the key of \"%s\", and nothing tells which of some equal rows became which, so their history cannot be read across it; read the earlier versions under SET delta, and the later ones with each_change()"
+            .formatted(rebuild, table.name()),
+        type);
   }
 
   /** The ids and types of a generation's key, which may be hidden. */
@@ -211,8 +356,8 @@ final class RebuiltHistory {
         .toList();
   }
 
-  /** It has the key of its own generation as further values. */
-  private Versions scan(int nth) {
+  /** As further values it has its own key, and then the next one of the rows that were rebuilt. */
+  private Versions scan(int nth, List<Expr> nextKey) {
     Generation generation = generations.get(nth);
     List<ScanColumn> scanned =
         Stream.concat(
@@ -230,11 +375,10 @@ final class RebuiltHistory {
     List<Expr.Input> columns = scanned.stream().map(it -> workspace.newColumn(it.type())).toList();
     Versions stored =
         Versions.of(new Node.Leaf(new Plan.TableScan(reference, scanned), columns), columns);
-    List<Expr> values =
-        new ArrayList<>(
-            ExprTrees.map(
-                generation.values(), it -> ExprTrees.mapInputs(it, in -> columns.get(in.index()))));
+    UnaryOperator<Expr> bound = it -> ExprTrees.mapInputs(it, in -> columns.get(in.index()));
+    List<Expr> values = new ArrayList<>(ExprTrees.map(generation.values(), bound::apply));
     key(nth).forEach(it -> values.add(columns.get(scanned.indexOf(it))));
+    nextKey.forEach(it -> values.add(only(new Expr.IsNull(stored.to), bound.apply(it))));
     Expr to =
         nth == generations.size() - 1
             ? stored.to
@@ -243,42 +387,25 @@ final class RebuiltHistory {
   }
 
   /**
-   * All the versions of some parts, with those made one that are alike on both sides of a rebuild.
+   * Makes those versions one that are equal in some values on both sides of a rebuild.
    *
-   * @param rebuilds the deltas between the parts
-   * @param byKey whether the parts share a key, which follows the table's columns. If not, there is
-   *     one rebuild, and rows that are alike are paired in turn
+   * @param inherited so many of the last values are those of the version before the rebuild
    */
-  private Versions joinedUp(List<Versions> parts, List<Expr> rebuilds, boolean byKey) {
-    Versions all = union(parts);
-    int width = schema.columns().size();
-    List<Expr> values = all.values.subList(0, width);
-    if (rebuilds.isEmpty()) {
-      return new Versions(all.node, values, all.from, all.to, all.shard);
-    }
+  private Versions joinedUp(Versions all, List<Expr> rebuilds, List<Expr> equal, int inherited) {
     Expr isCopy = Exprs.in(all.from, rebuilds);
     Expr isCopied = isTrue(Exprs.in(all.to, rebuilds));
-    List<Expr> alike =
-        new ArrayList<>(
-            ExprTrees.map(
-                byKey ? all.values : values.subList(0, schema.visibleColumns().size()),
-                Looks::asShown));
-    Node rows = all.node;
-    if (!byKey) {
-      Window turns = new Window();
-      Expr turn = turns.call("row_number", SO_FAR);
-      List<Expr> side = Stream.concat(alike.stream(), Stream.of(isCopy, isCopied)).toList();
-      rows = turns.over(rows, side, either(isCopy, all.to, all.from));
-      alike.add(turn);
-    }
-    alike.add(Exprs.or(List.of(isCopy, isCopied)));
+    List<Expr> alike = concat(equal, List.of(Exprs.or(List.of(isCopy, isCopied))));
 
     Window neighbours = new Window();
     Expr goesOn = both(isCopy, neighbours.call("lag", SO_FAR, all.to), all.from);
     Expr isContinued = both(isCopied, neighbours.call("lead", SO_FAR, all.from), all.to);
+    List<Expr> values = new ArrayList<>(all.values);
+    values
+        .subList(values.size() - inherited, values.size())
+        .replaceAll(it -> either(goesOn, neighbours.call("lag", SO_FAR, it), it));
     Window chains = new Window();
     Expr began = chains.call("max", SO_FAR, only(Exprs.not(goesOn), all.from));
-    Node chained = chains.over(neighbours.over(rows, alike, all.from), alike, all.from);
+    Node chained = chains.over(neighbours.over(all.node, alike, all.from), alike, all.from);
     return new Versions(
         Node.filter(chained, List.of(Exprs.not(isContinued))), values, began, all.to, all.shard);
   }
@@ -315,6 +442,18 @@ final class RebuiltHistory {
 
   private static Relation unnamed(Node node, List<Expr> values) {
     return new Relation(node, values.stream().map(_ -> "").toList(), values);
+  }
+
+  private static List<Expr> concat(List<Expr> some, List<Expr> more) {
+    return Stream.concat(some.stream(), more.stream()).toList();
+  }
+
+  private static List<Expr> nulls(List<Expr> values) {
+    return ExprTrees.map(values, it -> new Expr.Literal(it.type(), null));
+  }
+
+  private static Expr isMore(Expr one, Expr other) {
+    return Exprs.compare(Comparison.GREATER, one, other);
   }
 
   private static Expr isTrue(Expr condition) {
