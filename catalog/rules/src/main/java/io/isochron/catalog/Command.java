@@ -9,6 +9,7 @@ import io.isochron.catalog.state.Branch;
 import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Comment;
+import io.isochron.catalog.state.Limit;
 import io.isochron.catalog.state.Login;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Patch;
@@ -563,6 +564,10 @@ public sealed interface Command {
       implements Definition {}
 
   record ChangeProfile(String user, ProfileChange change) implements Definition {}
+
+  /** Gives a role a limit, or with null removes it. */
+  @Since(5)
+  record SetLimit(String user, Limit kind, @Nullable Integer value) implements Definition {}
 
   /**
    * Sets a comment, or removes it if its text is empty.

@@ -1,7 +1,9 @@
 package io.isochron.pgwire;
 
+import io.isochron.core.run.Done;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What stands behind the protocol. Called on event loops, so nothing here may block. */
@@ -11,6 +13,16 @@ public interface Backend {
    * ScramVerifier#decoy}. An error refuses the connection.
    */
   CompletableFuture<ScramVerifier> verifier(String user);
+
+  /**
+   * Whether a client that has proved who it is may have one more connection. An error refuses it.
+   *
+   * @param onClose takes an action for when the connection has closed
+   */
+  default CompletableFuture<Done> admit(
+      Startup startup, @Nullable InetSocketAddress from, Consumer<Runnable> onClose) {
+    return CompletableFuture.completedFuture(Done.DONE);
+  }
 
   /**
    * Starts a session for a client that has proved who it is. An error refuses the connection.

@@ -7,6 +7,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.PendingHandshakes;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -24,9 +25,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +56,7 @@ final class Login extends SimpleChannelInboundHandler<Message> {
   private PendingHandshakes.@Nullable Place place;
   private @Nullable Startup startup;
   private @Nullable ScramExchange scram;
+  private boolean isProven;
 
   Login(
       PgServer.Settings settings,
@@ -100,6 +104,8 @@ final class Login extends SimpleChannelInboundHandler<Message> {
       open(context, message);
     } else if (scram == null) {
       throw SqlState.PROTOCOL_VIOLATION.error("received data before the request for a password");
+    } else if (isProven) {
+      throw SqlState.PROTOCOL_VIOLATION.error("received data before the login was complete");
     } else if (message.type() != 'p') {
       throw SqlState.PROTOCOL_VIOLATION.error("expected a SASL response");
     } else if (!scram.hasChallenged()) {
@@ -165,12 +171,16 @@ final class Login extends SimpleChannelInboundHandler<Message> {
     }
     startup = Startup.of(parameters);
     frames.beginAuthentication();
+    when(context, backend.verifier(startup.user()), it -> askForPassword(context, it, tls));
+  }
+
+  /** Goes on with an outcome on the connection's loop, or ends the login with its error. */
+  private <T> void when(
+      ChannelHandlerContext context, CompletableFuture<T> work, Consumer<T> next) {
     EventExecutor loop = context.executor();
     Executor atOnce = task -> (loop.inEventLoop() ? (Executor) Runnable::run : loop).execute(task);
     var _ =
-        backend
-            .verifier(startup.user())
-            .thenAcceptAsync(verifier -> askForPassword(context, verifier, tls), atOnce)
+        work.thenAcceptAsync(next, atOnce)
             .exceptionallyAsync(
                 failure -> {
                   exceptionCaught(context, Futures.unwrap(failure));
@@ -203,14 +213,25 @@ final class Login extends SimpleChannelInboundHandler<Message> {
 
   private void admit(ChannelHandlerContext context, Optional<byte[]> signature) {
     Startup client = requireNonNull(startup);
+    Channel channel = context.channel();
+    InetSocketAddress from = channel.remoteAddress() instanceof InetSocketAddress it ? it : null;
     if (signature.isEmpty()) {
-      backend.refused(
-          client,
-          context.channel().remoteAddress() instanceof InetSocketAddress from ? from : null);
+      backend.refused(client, from);
       throw client.refusal();
     }
+    isProven = true;
     replies.saslFinal(signature.get());
     replies.authenticationOk();
+    when(
+        context,
+        backend.admit(client, from, action -> channel.closeFuture().addListener(_ -> action.run())),
+        _ -> beginSession(context, client));
+  }
+
+  private void beginSession(ChannelHandlerContext context, Startup client) {
+    if (!context.channel().isActive()) {
+      return;
+    }
     roster.takeSeat(context.channel());
     ScramVerifier met = requireNonNull(scram).verifier();
     Conversation conversation =

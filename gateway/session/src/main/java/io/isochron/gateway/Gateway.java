@@ -12,6 +12,7 @@ import io.isochron.coordinator.write.Writes;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.executor.exchange.ReportPool;
@@ -30,6 +31,7 @@ import io.isochron.gateway.traffic.Traffic;
 import io.isochron.gateway.users.Evictions;
 import io.isochron.gateway.users.FailedLogins;
 import io.isochron.gateway.users.Logins;
+import io.isochron.gateway.users.Overruns;
 import io.isochron.nodeapi.Peers;
 import io.isochron.pgwire.Backend;
 import io.isochron.pgwire.Client;
@@ -45,6 +47,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A running gateway. */
@@ -145,6 +148,7 @@ public final class Gateway implements AutoCloseable {
     private final Logins logins;
     private final FailedLogins failedLogins;
     private final Evictions evictions;
+    private final Overruns overruns;
     private final PlanCache plans = new PlanCache();
 
     Sessions(GatewaySettings settings, Cluster cluster) {
@@ -152,6 +156,7 @@ public final class Gateway implements AutoCloseable {
       this.cluster = cluster;
       logins = new Logins(cluster.catalog(), settings.password());
       evictions = new Evictions(cluster.catalog(), cluster.scheduler());
+      overruns = new Overruns(cluster.catalog(), cluster.scheduler());
       failedLogins =
           new FailedLogins(
               cluster.scheduler(),
@@ -185,6 +190,21 @@ public final class Gateway implements AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Done> admit(
+        Startup startup, @Nullable InetSocketAddress from, Consumer<Runnable> onClose) {
+      return cluster
+          .connections()
+          .headcount()
+          .connect(startup.user(), onClose)
+          .whenComplete(
+              (_, refusal) -> {
+                if (refusal != null) {
+                  noteFailure(startup, from, "too many connections for the role");
+                }
+              });
+    }
+
+    @Override
     public int nextProcessId() {
       return cluster.connections().nextProcessId();
     }
@@ -212,6 +232,7 @@ public final class Gateway implements AutoCloseable {
         session.readFloor().noteProof();
       }
       evictions.watch(client, session.login());
+      overruns.watch(client, session.limits());
       cluster.connections().add(session, client);
       return new SqlSession(session, plans);
     }

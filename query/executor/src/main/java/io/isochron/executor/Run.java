@@ -267,6 +267,7 @@ final class Run extends Worker {
   /** The work of this run on another thread. */
   private final class Forked extends Worker implements Fork {
     private final Runnable check;
+    private final Runnable pace = Run.this.resources().newPace();
 
     Forked(Memory memory, Memory buffers, Runnable check) {
       super(Run.this.resources(), memory, buffers);
@@ -281,7 +282,7 @@ final class Run extends Worker {
     @Override
     public void checkCancelled() {
       check.run();
-      resources().checkIfHelping();
+      pace.run();
     }
 
     @Override
@@ -349,6 +350,7 @@ final class Run extends Worker {
   @Override
   public void checkCancelled() {
     context.checkCancelled();
+    resources().paceLeader();
     slices.check(context);
   }
 

@@ -3,6 +3,7 @@ package io.isochron.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.ProfileChange;
 import io.isochron.catalog.feed.StateDigest;
 import io.isochron.catalog.format4.Rules;
 import io.isochron.catalog.machine.Branches;
@@ -74,9 +75,9 @@ final class SideBySide {
           case Command.SetPolicies set -> set.readLease() != null || set.expectEvery() != null;
           case Command.Define define ->
               define.parts().stream()
-                  .anyMatch(it -> changesShards(before, it.command()) || seals(it));
-          case Command.As as -> seals(as);
-          case Command.Together together -> together.parts().stream().anyMatch(SideBySide::seals);
+                  .anyMatch(it -> changesShards(before, it.command()) || isNew(it));
+          case Command.As as -> isNew(as);
+          case Command.Together together -> together.parts().stream().anyMatch(SideBySide::isNew);
           default -> false;
         };
   }
@@ -92,8 +93,11 @@ final class SideBySide {
         .anyMatch(options -> !options.equals(TableOptions.NONE));
   }
 
-  private static boolean seals(Command.As as) {
-    return as.command() instanceof Command.CreateTag tag && tag.seal() != null;
+  /** A seal; or a RESET ALL, which under the frozen rules would take a role's limits too. */
+  private static boolean isNew(Command.As as) {
+    return (as.command() instanceof Command.CreateTag tag && tag.seal() != null)
+        || (as.command() instanceof Command.ChangeProfile it
+            && it.change().equals(new ProfileChange.SetDefaultSetting(null, null)));
   }
 
   private static boolean changesShards(CatalogState before, Command command) {

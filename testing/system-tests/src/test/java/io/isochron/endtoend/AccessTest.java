@@ -166,6 +166,7 @@ class AccessTest extends OnCluster {
       chief  GRANT CREATE ON SCHEMA public TO reader
       chief  CREATE USER guest
       chief  ALTER USER guest PASSWORD 'x'
+      chief  ALTER ROLE guest LIMIT (reports = 1)
       chief  DROP USER guest
       """;
 

@@ -73,7 +73,9 @@ class BackupTest extends OnCluster {
         "CREATE TABLE gone (id INTEGER PRIMARY KEY) WITH (engines = 'column')");
     long beforeDrop = first.commit("INSERT INTO gone VALUES (1), (2)");
     first.run("DROP TABLE gone", "CREATE TABLE busy (id INTEGER PRIMARY KEY, n INTEGER)");
-    first.run("CREATE USER clerk PASSWORD 'x'", "GRANT SELECT ON gone, notes TO clerk");
+    first.run(
+        "CREATE USER clerk PASSWORD 'x' LIMIT (reports = 2)",
+        "GRANT SELECT ON gone, notes TO clerk");
     churn(0);
 
     churn(1);
@@ -110,6 +112,7 @@ class BackupTest extends OnCluster {
               "SELECT * FROM sys.deltas WHERE delta <= %d ORDER BY delta".formatted(last),
               "SELECT * FROM sys.tags",
               "SELECT * FROM sys.users",
+              "SELECT * FROM sys.limits",
               "SELECT * FROM sys.grants",
               "SELECT oldest_delta, oldest_hot_delta, cold_rows FROM sys.tables WHERE table_name = 't'")) {
         assertThat(copy.rowsOfEach(KEPT_ENGINES, query))

@@ -138,7 +138,7 @@ class StandbyTest extends OnTwoSites {
         ALTER TYPE $.mood ADD VALUE 'mad'; ALTER TABLE $.orders DROP COLUMN n; CREATE INDEX by_note ON $.orders (note);
         CREATE MATERIALIZED VIEW $.moods AS SELECT m, count(*) AS n FROM $.orders GROUP BY m; CREATE TAG $ FOR TABLE $.orders;
         ALTER TABLE $.orders SET (shards = 4); UPDATE $.orders SET note = 'resharded' WHERE id = 9;
-        CREATE USER $ PASSWORD 'x'; GRANT SELECT ON $.moods TO $; ALTER USER $ SET max_wait = '5s'; COMMENT ON TABLE $.orders IS 'all';
+        CREATE USER $ PASSWORD 'x'; GRANT SELECT ON $.moods TO $; ALTER USER $ SET max_wait = '5s'; ALTER ROLE $ LIMIT (reports = 2); COMMENT ON TABLE $.orders IS 'all';
         BEGIN; CREATE TABLE $.pairs (a INTEGER PRIMARY KEY, b INTEGER NOT NULL) WITH (shards = 2); INSERT INTO $.pairs VALUES (1, 2), (3, 4); COMMIT;
         ALTER TABLE $.pairs ALTER COLUMN a TYPE TEXT; ALTER TABLE $.pairs RENAME TO renamed; INSERT INTO $.renamed VALUES ('x', 5);
         CREATE TABLE $.doomed (a INTEGER PRIMARY KEY) WITH (shards = 1); INSERT INTO $.doomed VALUES (1); CREATE INDEX of_doomed ON $.doomed (a);

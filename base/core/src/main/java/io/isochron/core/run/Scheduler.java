@@ -31,6 +31,8 @@ public interface Scheduler {
     QUERY,
     /** The tasks of a gateway's joins, groups and sorts, which also wait for scans. */
     REPORT,
+    /** Those of a user who finds that other users' tasks keep all of {@link #REPORT}. */
+    SPARE_REPORT,
     /** Encoding, staging and applying writes. */
     WRITE,
     /** Waiting for the disk to sync. */

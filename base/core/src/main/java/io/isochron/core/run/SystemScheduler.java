@@ -40,7 +40,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   private static final long LOOKUP_THREAD_BYTES = 128 << 20;
 
   private static final List<Pool> BULK_POOLS =
-      List.of(Pool.WRITE, Pool.SYNC, Pool.QUERY, Pool.REPORT);
+      List.of(Pool.WRITE, Pool.SYNC, Pool.QUERY, Pool.REPORT, Pool.SPARE_REPORT);
 
   private static final Duration LONGEST_GIVING_WAY = Duration.ofSeconds(1);
 
@@ -93,7 +93,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
             case QUERY ->
                 Math.clamp(
                     Runtime.getRuntime().maxMemory() / QUERY_THREAD_BYTES, 2, Math.max(2, cores));
-            case REPORT ->
+            case REPORT, SPARE_REPORT ->
                 Math.clamp(
                     Runtime.getRuntime().maxMemory() / REPORT_THREAD_BYTES, 2, Math.max(2, cores));
             case WRITE -> Math.max(2, writeCores);
@@ -105,7 +105,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
           switch (pool) {
             case LOOKUP -> Duty.LOOKUP;
             case SYNC -> Duty.ORDINARY;
-            case QUERY, REPORT, COLD -> Duty.QUERY;
+            case QUERY, REPORT, SPARE_REPORT, COLD -> Duty.QUERY;
             case COLD_LOOKUP -> Duty.TRANSFER;
             case WRITE, ARCHIVE -> Duty.WRITE;
             case BACKGROUND -> Duty.BACKGROUND;

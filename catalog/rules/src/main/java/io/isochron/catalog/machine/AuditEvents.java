@@ -121,6 +121,7 @@ final class AuditEvents {
                   account(it.superuser(), it.setsPassword(), it.verifier()));
           case Command.ChangeProfile it ->
               one("alter_user", it.user(), Profiles.words(it.change()));
+          case Command.SetLimit it -> one("alter_user", it.user(), Profiles.words(it));
           case Command.SetComment(_, String name, Comment it) ->
               one("comment", name, (it.name().isEmpty() ? "" : it.name() + ": ") + it.text());
           case Command.DropUsers it ->

@@ -88,6 +88,7 @@ public final class NameLocks {
           needed.add(SCHEMA, grant.schema(), USE);
         }
       }
+      case Command.SetLimit it -> needed.add(USER, it.user(), ALTER);
       case Command.AlterUser it -> needed.add(USER, it.name(), ALTER);
       case Command.AlterSequence _,
           Command.ChangeColumns _,

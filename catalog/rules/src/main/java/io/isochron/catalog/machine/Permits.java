@@ -84,6 +84,7 @@ final class Permits {
       case Command.DropViews drop ->
           views(draft, drop.names()).forEach(view -> requireDroppable(draft, rights, view));
       case Command.ChangeProfile change -> Profiles.requirePermit(rights, change);
+      case Command.SetLimit _ -> rights.requireSuperuser("set or remove a role's limits");
       case Command.SetComment set -> rights.require(Right.OWNER, set.thing());
       case Command.CreateUser _ -> rights.requireSuperuser("create users");
       case Command.DropUsers drop -> {

@@ -6,6 +6,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.ProfileChange;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.Grants;
+import io.isochron.catalog.state.Limit;
 import io.isochron.catalog.state.Profile;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
@@ -23,7 +24,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.pcollections.PSortedMap;
 
-/** Users' groups, default settings and default privileges. They take no delta. */
+/** Users' groups, default settings, limits and default privileges. They take no delta. */
 final class Profiles {
   /** Memberships, settings and default grants, of all users together. */
   private static final int MOST_ITEMS = 100_000;
@@ -59,7 +60,7 @@ final class Profiles {
           case ProfileChange.SetLogin(boolean allowed) ->
               Users.changeable(draft, user.name()).profile().withLogin(allowed);
           case ProfileChange.SetMembership it -> old.withGroups(groups(draft.access, user, it));
-          case ProfileChange.SetDefaultSetting it -> old.withSettings(settings(old, it));
+          case ProfileChange.SetDefaultSetting it -> old.withDefaults(settings(old, it));
           case ProfileChange.GrantByDefault it ->
               old.withDefaultGrants(grants(draft.access, old, it));
         };
@@ -72,6 +73,11 @@ final class Profiles {
     }
     Users.put(draft, user.withProfile(now));
     Writes.endUnpermitted(draft);
+  }
+
+  static void limit(Draft draft, Command.SetLimit command) {
+    User user = Users.changeable(draft, command.user());
+    Users.put(draft, user.withProfile(user.profile().withLimit(command.kind(), command.value())));
   }
 
   private static int size(Profile profile) {
@@ -97,7 +103,7 @@ final class Profiles {
     if (name == null) {
       return Map.of();
     }
-    PSortedMap<String, String> settings = Draft.persistent(old.settings());
+    PSortedMap<String, String> settings = Draft.persistent(old.defaults());
     settings = change.value() == null ? settings.minus(name) : settings.plus(name, change.value());
     if (settings.values().stream().mapToInt(String::length).sum() > MOST_CHARACTERS_OF_SETTINGS) {
       throw SqlState.LIMIT_EXCEEDED.error(
@@ -168,6 +174,14 @@ final class Profiles {
       case ProfileChange.GrantByDefault it -> Optional.of(it.grant().grantee());
       case ProfileChange.SetLogin _, ProfileChange.SetDefaultSetting _ -> Optional.empty();
     };
+  }
+
+  /** For {@code sys.events}. */
+  static String words(Command.SetLimit limit) {
+    String unit = limit.kind() == Limit.STATEMENT_TIME ? "ms" : "";
+    return limit.value() == null
+        ? "no limit on " + limit.kind().sqlName()
+        : "limit " + limit.kind().sqlName() + " to " + limit.value() + unit;
   }
 
   /** For {@code sys.events}. */

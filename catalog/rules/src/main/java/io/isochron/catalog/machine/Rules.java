@@ -164,6 +164,7 @@ public final class Rules {
       case Command.CreateUser create -> Users.create(draft, create);
       case Command.AlterUser alter -> Users.alter(draft, alter);
       case Command.ChangeProfile change -> Profiles.change(draft, change);
+      case Command.SetLimit set -> Profiles.limit(draft, set);
       case Command.SetComment set -> Comments.set(draft, set);
       case Command.TakeAdvisoryLock take -> AdvisoryLocks.take(draft, sender, take);
       case Command.ReleaseAdvisoryLocks release -> AdvisoryLocks.release(draft, release.ids());

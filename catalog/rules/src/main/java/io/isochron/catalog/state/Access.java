@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The users, the schemas, and what has been granted. It has no history: whatever delta is read, the
@@ -111,6 +112,19 @@ public record Access(
           "role \"%s\" does not exist; see sys.users".formatted(name));
     }
     return user;
+  }
+
+  /** The lowest limit of a user and their groups; null if there is none, as for a superuser. */
+  public @Nullable Integer limit(String name, Limit kind) {
+    User user = users.get(name);
+    if (user == null || user.superuser()) {
+      return null;
+    }
+    return rolesOf(name).stream()
+        .flatMap(role -> Stream.ofNullable(users.get(role)))
+        .flatMap(role -> Stream.ofNullable(role.profile().limit(kind)))
+        .min(Integer::compare)
+        .orElse(null);
   }
 
   /** A user, and every group that they are in, directly or through other groups. */

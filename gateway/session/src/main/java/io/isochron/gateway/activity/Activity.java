@@ -1,5 +1,7 @@
 package io.isochron.gateway.activity;
 
+import io.isochron.core.bytes.Format;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.run.Scheduler;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
@@ -42,7 +44,8 @@ public final class Activity {
       String state,
       String query,
       long write,
-      List<Integer> awaited) {}
+      List<Integer> awaited,
+      @Since(5) boolean waitsForTurn) {}
 
   private final Scheduler clock;
   private final Instant connectedAt;
@@ -120,9 +123,8 @@ public final class Activity {
         state,
         withoutPassword(query),
         open == null ? 0 : open.writeId(),
-        open == null || open.awaited().isEmpty()
-            ? session.definitions().awaited()
-            : open.awaited());
+        open == null || open.awaited().isEmpty() ? session.definitions().awaited() : open.awaited(),
+        Format.written() >= 5 && session.limits().waitsForTurn());
   }
 
   private static String withoutPassword(String sql) {

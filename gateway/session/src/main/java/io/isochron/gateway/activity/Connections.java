@@ -71,6 +71,7 @@ public final class Connections {
   private final Peers peers;
   private final Network network;
   private final GatewayLocks advisoryLocks;
+  private final Headcount headcount;
   private final Map<Integer, Connected> byPid = new ConcurrentHashMap<>();
   private final AtomicInteger counter = new AtomicInteger();
 
@@ -78,6 +79,7 @@ public final class Connections {
     this.network = network;
     peers = new Peers(catalog, network, scheduler);
     advisoryLocks = new GatewayLocks(catalog, scheduler);
+    headcount = new Headcount(peers);
   }
 
   /** Begins to answer the other gateways. */
@@ -85,6 +87,11 @@ public final class Connections {
     network.serve(REPORTS, _ -> peers.scheduler().spawn(this::reports));
     network.serve(WORK, _ -> peers.scheduler().spawn(this::work));
     network.serve(INTERRUPT, request -> CompletableFuture.completedFuture(interruptOwn(request)));
+    headcount.serve(network);
+  }
+
+  public Headcount headcount() {
+    return headcount;
   }
 
   public GatewayLocks advisoryLocks() {

@@ -41,7 +41,9 @@ public final class UserDefinitions {
     Statement.UserOptions options = statement.options();
     String name = session.userNamed(statement.name());
     Stream<Command.Definition> account =
-        options.superuser() == null && !options.setsPassword() && options.login() != null
+        options.superuser() == null
+                && !options.setsPassword()
+                && (options.login() != null || !options.limits().isEmpty())
             ? Stream.empty()
             : Stream.of(
                 new Command.AlterUser(
@@ -54,11 +56,13 @@ public final class UserDefinitions {
 
   private static Stream<Command.Definition> profile(
       SessionState session, String user, Statement.UserOptions options) {
-    return Stream.<ProfileChange>concat(
-            Stream.ofNullable(options.login()).map(ProfileChange.SetLogin::new),
-            options.groups().stream()
-                .map(group -> new ProfileChange.SetMembership(session.userNamed(group), true)))
-        .map(change -> new Command.ChangeProfile(user, change));
+    Stream<Command.Definition> changes =
+        Stream.<ProfileChange>concat(
+                Stream.ofNullable(options.login()).map(ProfileChange.SetLogin::new),
+                options.groups().stream()
+                    .map(group -> new ProfileChange.SetMembership(session.userNamed(group), true)))
+            .map(change -> new Command.ChangeProfile(user, change));
+    return Stream.concat(changes, LimitOptions.commands(user, options.limits()));
   }
 
   public static Result setDefault(SessionState session, Statement.SetUserDefault statement) {

@@ -2,17 +2,21 @@ package io.isochron.gateway.read;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Grants;
+import io.isochron.catalog.state.Limit;
 import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.User;
+import io.isochron.gateway.settings.SettingValues;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of {@code sys.users} and {@code sys.grants} that one user may see. */
+/**
+ * The rows of {@code sys.users}, {@code sys.limits} and {@code sys.grants} that one user may see.
+ */
 record AccessRows(CatalogState state, Rights rights) {
   Stream<List<@Nullable Object>> users() {
     return state.access().users().values().stream().filter(rights::sees).map(this::row);
@@ -26,6 +30,27 @@ record AccessRows(CatalogState state, Rights rights) {
         state.rights(user.name()).has(Right.CREATE, Securable.SCHEMA),
         admin || user.verifier() != null,
         admin ? null : user.createdAt());
+  }
+
+  Stream<List<@Nullable Object>> limits() {
+    return state.access().users().values().stream()
+        .filter(rights::sees)
+        .flatMap(user -> Stream.of(Limit.values()).flatMap(kind -> limit(user, kind)));
+  }
+
+  private Stream<List<@Nullable Object>> limit(User user, Limit kind) {
+    Integer own = user.profile().limit(kind);
+    Integer inEffect = state.access().limit(user.name(), kind);
+    return own == null && inEffect == null
+        ? Stream.empty()
+        : Stream.of(Cells.row(user.name(), kind.sqlName(), text(kind, own), text(kind, inEffect)));
+  }
+
+  private static @Nullable String text(Limit kind, @Nullable Integer value) {
+    if (value == null) {
+      return null;
+    }
+    return kind == Limit.STATEMENT_TIME ? SettingValues.span(value.toString()) : value.toString();
   }
 
   Stream<List<@Nullable Object>> grants() {

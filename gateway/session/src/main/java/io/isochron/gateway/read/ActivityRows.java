@@ -55,13 +55,18 @@ final class ActivityRows {
                     it.transactionAt(),
                     it.queryAt(),
                     it.changedAt(),
-                    queued.contains(it.pid())
-                        ? "advisory"
-                        : awaited(it).findAny().isPresent() ? "relation" : null,
+                    queued.contains(it.pid()) ? "advisory" : waitEvent(it),
                     it.state(),
                     it.query(),
                     it.gateway(),
                     it.write() == 0 ? null : it.write()));
+  }
+
+  private @Nullable String waitEvent(Activity.Report session) {
+    if (awaited(session).findAny().isPresent()) {
+      return "relation";
+    }
+    return session.waitsForTurn() ? "ReportTurn" : null;
   }
 
   /** The tables that a session wants, and that other writes hold. */

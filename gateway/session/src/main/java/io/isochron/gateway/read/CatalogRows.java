@@ -1,8 +1,10 @@
 package io.isochron.gateway.read;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.state.Access;
+import io.isochron.catalog.state.Limit;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Profile;
 import io.isochron.catalog.state.Right;
@@ -287,13 +289,14 @@ record CatalogRows(CatalogObjects objects) {
 
   private List<@Nullable Object> role(long oid, String name) {
     User user = access().users().get(name);
-    Map<String, String> settings =
-        user != null && objects.rights().sees(user) ? user.profile().settings() : Map.of();
+    Profile seen = user != null && objects.rights().sees(user) ? user.profile() : Profile.PLAIN;
+    Map<String, String> settings = seen.defaults();
     return Cells.row(
         oid,
         name,
         user != null && user.superuser(),
         user != null && !user.profile().noLogin(),
+        requireNonNullElse(seen.limit(Limit.CONNECTIONS), -1),
         settings.isEmpty()
             ? null
             : Cells.array(

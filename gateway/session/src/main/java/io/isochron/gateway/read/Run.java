@@ -181,7 +181,10 @@ public class Run extends SessionContext {
     if (peers == null && provesLong.hasPassed()) {
       peers =
           readsOnlyCommitted()
-              ? session.cluster().otherGateways().free(settings.readOptions(), this::checkCancelled)
+              ? session
+                  .cluster()
+                  .otherGateways()
+                  .free(session.login().name(), settings.readOptions(), this::checkCancelled)
               : List.of();
     }
     return requireNonNullElse(peers, List.of());

@@ -15,7 +15,7 @@ public abstract class SessionContext implements QueryContext {
 
   @Override
   public Resources newResources() {
-    return session.cluster().reports().lease();
+    return session.cluster().reports().lease(session.limits());
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account;
 import io.isochron.executor.Query;
 import io.isochron.executor.context.OpenTable;
+import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.Cursors;
@@ -70,6 +71,12 @@ public final class SliceRun extends SessionContext {
     return new SliceServer.Computation(
         Cursors.lazy(() -> Query.prepare(start.slice()).run(run)).onClose(memory::close),
         () -> run.cancellation.cancel(SqlState.CANCELLED.error("the slice is no longer wanted")));
+  }
+
+  /** The asking gateway has held the report to its user's limits. */
+  @Override
+  public Resources newResources() {
+    return session.cluster().reports().lease(start::user);
   }
 
   @Override

@@ -184,6 +184,7 @@ enum SysView {
       BOOLEAN,
       BOOLEAN,
       TIMESTAMPTZ),
+  LIMITS("user_name limit_name own_value value_in_effect", TEXT, TEXT, TEXT, TEXT),
   GRANTS("object_type object_name user_name privilege dropped_by", TEXT, TEXT, TEXT, TEXT, BIGINT),
   REPLICATION(
       "role cluster_id primary_id last_delta primary_delta complete_until lag_seconds trouble",
@@ -261,7 +262,7 @@ enum SysView {
         name -> !unread.contains(columns.stream().map(ResultColumn::name).toList().indexOf(name));
     CatalogState state =
         switch (this) {
-          case TABLES, COLD_FILES, TAGS, RECEIPTS, USERS, GRANTS -> snapshot.state();
+          case TABLES, COLD_FILES, TAGS, RECEIPTS, USERS, LIMITS, GRANTS -> snapshot.state();
           case WRITES,
               TROUBLES,
               CONSUMERS,
@@ -352,6 +353,7 @@ enum SysView {
       case RECEIPTS -> cursor(ReceiptRows.of(state, rights));
       case CONSUMERS -> cursor(ConsumerRows.of(state, rights));
       case USERS -> cursor(new AccessRows(state, rights).users());
+      case LIMITS -> cursor(new AccessRows(state, rights).limits());
       case REPLICATION ->
           cursor(Stream.of(Replication.row(state, cluster.scheduler().now(), rights)));
       case VERSION ->

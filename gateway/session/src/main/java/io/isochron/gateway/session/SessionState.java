@@ -51,6 +51,7 @@ public final class SessionState {
   private final Function<Table, WholeRows> rowRules;
   private final SessionSettings settings;
   private final Watchdog watchdog;
+  private final SessionLimits limits = new SessionLimits(this);
   private final ReadFloor readFloor;
   private @Nullable Transaction transaction;
 
@@ -128,7 +129,7 @@ public final class SessionState {
   /** A role is left out if the user may not take it. */
   private static Settings defaultsOf(User user, CatalogState state) {
     Settings defaults = Settings.initial(user.superuser());
-    for (Map.Entry<String, String> setting : user.profile().settings().entrySet()) {
+    for (Map.Entry<String, String> setting : user.profile().defaults().entrySet()) {
       defaults = defaults.with(setting.getKey(), setting.getValue());
     }
     String role = defaults.role();
@@ -282,6 +283,10 @@ public final class SessionState {
 
   public ReadFloor readFloor() {
     return readFloor;
+  }
+
+  public SessionLimits limits() {
+    return limits;
   }
 
   public Watchdog watchdog() {

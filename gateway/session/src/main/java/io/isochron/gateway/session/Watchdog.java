@@ -1,5 +1,6 @@
 package io.isochron.gateway.session;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
@@ -29,14 +30,19 @@ public final class Watchdog {
     running = statement;
     if (!timeout.isZero()) {
       Runnable expire =
-          () -> {
-            timedOut = statement;
-            statement.cancel(
-                SqlState.CANCELLED.error("canceling statement due to statement timeout"));
-          };
+          () ->
+              timeOut(
+                  statement,
+                  SqlState.CANCELLED.error("canceling statement due to statement timeout"));
       statementTimer = cluster.scheduler().after(timeout, expire);
     }
     return statement;
+  }
+
+  /** Any thread may call this. */
+  void timeOut(Cancellation statement, IsochronException error) {
+    timedOut = statement;
+    statement.cancel(error);
   }
 
   @Nullable Cancellation running() {

@@ -3,6 +3,7 @@ package io.isochron.gateway.slice;
 import io.isochron.catalog.state.Node;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.run.Cores;
 import io.isochron.core.run.Futures;
 import io.isochron.executor.context.Peer;
@@ -34,7 +35,7 @@ public record OtherGateways(Peers cluster) {
   /**
    * Those that have cores of their own and room for a report, in a random order. Blocks briefly.
    */
-  public List<Peer> free(ReadOptions options, Runnable checkCancelled) {
+  public List<Peer> free(String user, ReadOptions options, Runnable checkCancelled) {
     Map<String, Node> nodes = cluster.catalog().state().nodes();
     Node self = nodes.get(cluster.catalog().boot().node());
     Map<Node, CompletableFuture<Boolean>> offers = new LinkedHashMap<>();
@@ -54,7 +55,7 @@ public record OtherGateways(Peers cluster) {
     offers.forEach(
         (node, isFree) -> {
           if (isFree.join()) {
-            peers.add(new Remote(cluster, node, options, checkCancelled));
+            peers.add(new Remote(cluster, node, user, options, checkCancelled));
           }
         });
     Collections.shuffle(peers, cluster.scheduler().random());
@@ -65,7 +66,8 @@ public record OtherGateways(Peers cluster) {
     return node.address().substring(0, node.address().lastIndexOf(':') + 1);
   }
 
-  private record Remote(Peers cluster, Node node, ReadOptions options, Runnable checkCancelled)
+  private record Remote(
+      Peers cluster, Node node, String user, ReadOptions options, Runnable checkCancelled)
       implements Peer {
     @Override
     public String name() {
@@ -102,7 +104,8 @@ public record OtherGateways(Peers cluster) {
               peer.cluster.catalog().state().index(),
               slice,
               peer.options.engine(),
-              peer.options.maxWait().toMillis());
+              peer.options.maxWait().toMillis(),
+              Format.written() >= 5 ? peer.user : "");
       CompletableFuture<SliceCalls.Page> first = new CompletableFuture<>();
       ahead = first;
       Futures.when(

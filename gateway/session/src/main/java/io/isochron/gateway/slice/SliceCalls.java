@@ -1,5 +1,6 @@
 package io.isochron.gateway.slice;
 
+import io.isochron.core.bytes.Since;
 import io.isochron.core.run.Done;
 import io.isochron.executor.context.Slice;
 import io.isochron.rpc.Lane;
@@ -20,7 +21,12 @@ public final class SliceCalls {
 
   /** A slice to compute, once the catalog's state has reached an index. */
   public record Start(
-      UUID id, long index, Slice slice, @Nullable String engine, long maxWaitMillis) {}
+      UUID id,
+      long index,
+      Slice slice,
+      @Nullable String engine,
+      long maxWaitMillis,
+      @Since(5) String user) {}
 
   /** Asks for the page after so many. */
   public record Next(UUID id, long pages) {}

@@ -129,7 +129,7 @@ create view pg_catalog.pg_database as
 
 create view pg_catalog.pg_roles as
   select name as rolname, superuser as rolsuper, true as rolinherit, false as rolcreaterole,
-    false as rolcreatedb, login as rolcanlogin, false as rolreplication, -1 as rolconnlimit,
+    false as rolcreatedb, login as rolcanlogin, false as rolreplication, connections as rolconnlimit,
     '********' as rolpassword, null::timestamptz as rolvaliduntil, false as rolbypassrls,
     settings::text[] as rolconfig, oid
   from pg_catalog.isochron_roles;
@@ -163,7 +163,8 @@ create view pg_catalog.pg_stat_activity as
   select 5::oid as datid, current_database() as datname, pid, null::int as leader_pid,
     r.oid as usesysid, usename, application_name, client_addr, null::text as client_hostname,
     client_port, backend_start, xact_start, query_start, state_change,
-    case when wait_event is not null then 'Lock' when state <> 'active' then 'Client' end
+    case when wait_event = 'ReportTurn' then 'IPC' when wait_event is not null then 'Lock'
+      when state <> 'active' then 'Client' end
       as wait_event_type,
     case when state = 'active' then wait_event else 'ClientRead' end as wait_event, state,
     write_id as backend_xid, null::int8 as backend_xmin, null::int8 as query_id, query,

@@ -28,8 +28,16 @@ public interface Resources extends AutoCloseable {
     throw new IllegalStateException("a query with one thread waits for no other");
   }
 
-  /** In a job that {@link #awaitAny} is doing itself, calls its {@code check}. */
-  default void checkIfHelping() {}
+  /** For the query's own thread to call often. It rests while other users are owed its core. */
+  default void paceLeader() {}
+
+  /**
+   * The same for one task on other threads. In a job that {@link #awaitAny} is doing itself, it
+   * calls that one's {@code check}.
+   */
+  default Runnable newPace() {
+    return () -> {};
+  }
 
   /** Waits until the query may run as a report, and calls {@code check} now and then. */
   default void admit(Runnable check) {}

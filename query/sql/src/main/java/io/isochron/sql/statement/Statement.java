@@ -181,18 +181,23 @@ public sealed interface Statement {
    * @param password null for PASSWORD NULL, or unless {@code setsPassword}
    * @param login null if it does not say
    * @param groups those after IN ROLE
+   * @param limits those after LIMIT, and CONNECTION LIMIT
    */
   record UserOptions(
       @Nullable Boolean superuser,
       boolean setsPassword,
       @Nullable String password,
       @Nullable Boolean login,
-      List<String> groups) {
+      List<String> groups,
+      List<UserLimit> limits) {
     @Override
     public String toString() {
       return "UserOptions[superuser=" + superuser + "]";
     }
   }
+
+  /** A null value removes the limit. */
+  record UserLimit(String name, @Nullable String value) {}
 
   record CreateUser(String name, UserOptions options) implements Statement {}
 

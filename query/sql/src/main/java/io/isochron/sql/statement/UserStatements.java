@@ -2,6 +2,7 @@ package io.isochron.sql.statement;
 
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.statement.Statement.Privilege;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -129,6 +130,7 @@ final class UserStatements {
     String password = null;
     Boolean login = null;
     List<String> groups = List.of();
+    List<Statement.UserLimit> limits = new ArrayList<>();
     tokens.accept("with");
     while (!tokens.atEnd()) {
       if (tokens.accept("password") || tokens.accept("encrypted", "password")) {
@@ -140,12 +142,23 @@ final class UserStatements {
         login = tokens.next().is("login");
       } else if (tokens.accept("in", "role") || tokens.accept("in", "group")) {
         groups = users(tokens);
+      } else if (tokens.accept("connection", "limit")) {
+        limits.add(new Statement.UserLimit("connections", tokens.value()));
+      } else if (tokens.accept("limit")) {
+        limits.addAll(tokens.enclosedList(() -> limit(tokens)));
       } else if (!tokens.acceptAny(ALWAYS_SO)) {
         throw tokens.unsupported(
-            "an option of a user other than PASSWORD, SUPERUSER, LOGIN and IN ROLE");
+            "an option of a user other than PASSWORD, SUPERUSER, LOGIN, IN ROLE, LIMIT and CONNECTION LIMIT");
       }
     }
-    return new Statement.UserOptions(superuser, setsPassword, password, login, groups);
+    return new Statement.UserOptions(superuser, setsPassword, password, login, groups, limits);
+  }
+
+  private static Statement.UserLimit limit(Tokens tokens) {
+    String name = tokens.name();
+    tokens.expect("=");
+    return new Statement.UserLimit(
+        name, tokens.acceptAny("none", "default") ? null : tokens.value());
   }
 
   private static Statement grant(Tokens tokens, boolean revoke) {

@@ -31,6 +31,7 @@ public final class Reshaper {
   private final Link link;
   private final RandomGenerator random;
   private final int number;
+  private final LimitedRole limited;
   private int labels;
 
   public Reshaper(Logbook book, Link link, RandomGenerator random, int number) {
@@ -38,6 +39,7 @@ public final class Reshaper {
     this.link = link;
     this.random = random;
     this.number = number;
+    limited = new LimitedRole(link, number);
   }
 
   /** Throws {@link IllegalStateException} if it sees a promise broken. */
@@ -55,6 +57,7 @@ public final class Reshaper {
           book.pastReadings.add(
               PastReading.of(link, anyName(), Math.min(one, other), Math.max(one, other)));
         }
+        case 4 -> limited.change();
         default -> write();
       }
     } catch (Link.Refused e) {
