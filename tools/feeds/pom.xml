@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>isochron-feeds</artifactId>
-  <description>Follows the changes of tables, and ingests from Kafka.</description>
+  <description>Follows the changes of tables, ingests from Kafka, and imports from PostgreSQL.</description>
 
   <dependencies>
     <dependency>

@@ -25,6 +25,7 @@ final class Commands {
           "node",
           LoadCommand.NAME,
           "export",
+          "import",
           "follow",
           "ingest",
           "backup",
@@ -86,6 +87,7 @@ final class Commands {
       case "cluster" -> new ClusterCommand();
       case "node" -> new NodeCommand();
       case "export" -> new ExportCommand();
+      case "import" -> new ImportCommand();
       case "follow" -> new FollowCommand();
       case "ingest" -> new IngestCommand();
       case "backup" -> new BackupCommand();

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection for a job that stays running. It is made again after any failure. One thread. */
 public final class GatewayLink implements AutoCloseable {
+  /** What each connection of such a job begins with. */
+  public static final String SETTINGS =
+      "SET TimeZone = 'UTC'; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0";
+
   private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(30);
 
   /** Something that may be done again from its start. */
@@ -40,8 +44,7 @@ public final class GatewayLink implements AutoCloseable {
   public WireConnection connect() throws SQLException {
     if (connection == null) {
       WireConnection opened = own.open(turn, Duration.ZERO);
-      opened.run(
-          "SET TimeZone = 'UTC'; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0");
+      opened.run(SETTINGS);
       connection = opened;
     }
     return connection;
