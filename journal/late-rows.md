@@ -21,7 +21,7 @@ and reads its own stage back once that is full. Both ways use `NewerBy`.
 A chunk keeps only a key's last change, which need not be its newest. Keeping all changes would have put a hot key's half a million rows into one page of a read-back.
 So a joined stream sorts 32 MB at a time, drops what is lower than an earlier row of the same round, and puts a delete that an upsert follows into an earlier chunk (`ConditionalUpserts`).
 
-The rows are exact. The count is not quite: an upsert that a later change replaces never reaches the fold, and is judged against the committed row alone.
+At first the count was not exact: an upsert that a later change replaces never reached the fold, and was judged against the committed row alone. See [the bug](bugs/left-out-was-off.md).
 
 ## Figures
 

@@ -85,6 +85,46 @@ class NewerByTest extends GatewayTest {
     assertThat(counts()).isEqualTo("1,3");
   }
 
+  /** The stored row has 10. A dash deletes it. */
+  @ParameterizedTest
+  @CsvSource({
+    "50, 20 30 60, '2,2'",
+    "-, 1 2 3, '4,0'",
+    "50, 20 - 5, '3,1'",
+    "50, 20 30, '1,2'",
+    "1, 2 3, '0,3'"
+  })
+  void anUpsertThatItsOwnPartReplacesIsCountedByWhatEarlierPartsLeft(
+      String first, String second, String counts) throws Exception {
+    String write = one.run("BEGIN; SELECT write_id()");
+    List<String> parts = List.of(first, second);
+    for (int part = 1; part >= 0; part--) {
+      StringBuilder csv = new StringBuilder();
+      for (String n : parts.get(part).split(" ", -1)) {
+        csv.append(n.equals("-") ? "1,,,1\n" : "1,x," + n + ",0\n");
+      }
+      part(write, part).copy("id, name, n, sys_op", csv.toString());
+    }
+    one.run("COMMIT");
+    assertThat(two.run("SELECT row_count, left_out FROM sys.deltas WHERE write_id = " + write))
+        .isEqualTo(counts);
+  }
+
+  @Test
+  void soAreThoseOfOneKeyThatFillManyPagesAndRounds() throws Exception {
+    String write = one.run("BEGIN; SELECT write_id()");
+    part(write, 0).run("UPSERT INTO # VALUES (1, 'x', 250000), (2, 'x', 100)");
+    StringBuilder csv = new StringBuilder();
+    String padding = "x".repeat(12);
+    for (int n = 0; n < 400_000; n++) {
+      csv.append("1," + padding + "," + n + ",0\n2," + padding + "," + n + ",0\n");
+    }
+    part(write, 1).copy("id, name, n, sys_op", csv + "1,,,1\n");
+    one.run("COMMIT");
+    assertThat(counts()).isEqualTo("549903,250100");
+    assertThat(two.run("SELECT id, n FROM #")).isEqualTo("2,399999");
+  }
+
   @Test
   void theOptionFollowsItsColumn() throws SQLException {
     one.run(
@@ -152,6 +192,7 @@ class NewerByTest extends GatewayTest {
     one.run("TRUNCATE #");
     for (int round = 0; round < 3; round++) {
       String write = one.run(isShared ? "BEGIN; SELECT write_id()" : "BEGIN");
+      int leftOut = 0;
       for (int part = 0; part < 4; part++) {
         int kind = random.nextInt(4);
         StringBuilder csv = new StringBuilder();
@@ -170,6 +211,8 @@ class NewerByTest extends GatewayTest {
             model.remove(key);
           } else if (old == null || Integer.parseInt(n) >= Integer.parseInt(old[1])) {
             model.put(key, new String[] {name, n});
+          } else {
+            leftOut++;
           }
         }
         (isShared ? part(write, part) : one)
@@ -180,6 +223,7 @@ class NewerByTest extends GatewayTest {
                 csv.toString());
       }
       one.run("COMMIT");
+      assertThat(counts()).isEqualTo((4 * rows - leftOut) + "," + leftOut);
       assertThat(List.of(two.rows().split(";", -1)))
           .isEqualTo(
               model.entrySet().stream()

@@ -95,7 +95,7 @@ public final class ChangeFold {
     NewerBy row = new NewerBy(order);
     Vector values = all.column(column);
     boolean[] keeps = chunksThatKeep(column);
-    int[] chain = new int[patches.size()];
+    int[] chain = new int[chunkOf.length];
     int leftOut = 0;
     int keysLeft = 0;
     for (int key = 0; key < last.length; key++) {

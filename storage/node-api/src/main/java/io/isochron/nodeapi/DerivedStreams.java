@@ -52,7 +52,9 @@ public final class DerivedStreams {
     for (int i = chunks.size() - 1, first = -1; ; i--) {
       StagedChunk.Place place = i < 0 ? null : places.apply(chunks.get(i));
       if (place == null || !isDerived(place.stream())) {
-        return first < 0 ? chunks : chunks.subList(first, chunks.size());
+        return first < 0
+            ? chunks.stream().filter(it -> !places.apply(it).isSuperseded()).toList()
+            : chunks.subList(first, chunks.size());
       }
       first = place.sequence() >= FIRST_RESTATED && place.sequence() < FIRST_OF_ACTIONS ? i : first;
     }

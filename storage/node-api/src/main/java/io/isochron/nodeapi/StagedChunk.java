@@ -19,6 +19,14 @@ public record StagedChunk(
    * A chunk's place among those of its write and shard. Of two changes to a key, the later wins.
    */
   public record Place(long stream, int sequence) implements Comparable<Place> {
+    /** Numbers from here to twice this are for a statement's superseded changes. */
+    public static final int FIRST_SUPERSEDED = 1 << 28;
+
+    /** Whether its chunk serves only to count late upserts, and never takes effect. */
+    public boolean isSuperseded() {
+      return sequence >= FIRST_SUPERSEDED && sequence < 2 * FIRST_SUPERSEDED;
+    }
+
     @Override
     public int compareTo(Place other) {
       return stream != other.stream

@@ -54,11 +54,20 @@ public interface ChangeStream {
   default void generatesKeys(int table) {}
 
   /**
-   * Says of the {@link #patch} of a joined stream that its upserts count only if they are not late.
-   *
-   * @param leftOut how many it has not sent for that reason
+   * Says of a joined stream, before its {@link #patch} begins, that its upserts count only if they
+   * are not late. They then come in rounds.
    */
-  default void heedsNewerBy(long leftOut) {}
+  default void heedNewerBy() {}
+
+  /**
+   * Ends a round of such a stream.
+   *
+   * @param superseded see {@link Superseded#changes}; KEY, OP and the column of {@code newer_by}
+   * @param leftOut how many upserts were late within the round, and so are not sent at all
+   */
+  default void endRound(Batch superseded, long leftOut) {
+    throw new IllegalStateException("only a joined stream has rounds");
+  }
 
   /** Of two streams joined to a write, the one with the greater order is later. 0 if not joined. */
   default long order() {

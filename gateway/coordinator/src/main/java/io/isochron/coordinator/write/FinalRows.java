@@ -129,6 +129,9 @@ public final class FinalRows {
           Staged.withChunks(statements.staged()).stream().filter(it -> it.table() == id).toList(),
           SHARDS_AT_ONCE,
           shard -> {
+            if (how.isConditional()) {
+              late.put(new CopyId(id, shard.shard()), newer.countLateSuperseded(shard.shard()));
+            }
             if (how.isConditional() && newer.hasLateUpsert(shard.shard())) {
               if (how.needsGateway()) {
                 here.fold(shard.shard(), _ -> {}); // For the changes that it refuses.
@@ -146,14 +149,15 @@ public final class FinalRows {
   private void restate(Table table, WholeRows rules, NewerByFold newer, int shard) {
     CopyId id = new CopyId(table.id(), shard);
     unchanged.add(id);
-    late.put(
+    late.merge(
         id,
         newer.restate(
             shard,
             rows -> {
               unchanged.remove(id);
               add(table, rules, rows, Stagers::restated);
-            }));
+            }),
+        Long::sum);
   }
 
   private void add(Table table, WholeRows rules, Batch rows, Function<Stagers, Stager> to) {

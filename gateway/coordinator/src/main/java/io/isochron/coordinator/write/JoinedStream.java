@@ -1,5 +1,7 @@
 package io.isochron.coordinator.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Manifest;
@@ -8,6 +10,7 @@ import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Batch;
 import io.isochron.core.bytes.Format;
 import io.isochron.engine.CopyId;
 import java.time.Duration;
@@ -30,6 +33,7 @@ final class JoinedStream implements ChangeStream {
 
   private Map<Long, Patch> patches = Map.of();
   private @Nullable PatchStream patching;
+  private boolean isConditional;
   private boolean ended;
   private boolean isUndoable;
 
@@ -66,7 +70,7 @@ final class JoinedStream implements ChangeStream {
   @Override
   public PatchStream patch(Patch patch) {
     patches = Map.of(id, patch);
-    patching = new PatchStream(writes, write, id, patch.table(), maxWait);
+    patching = new PatchStream(writes, write, id, patch.table(), isConditional, maxWait);
     return patching;
   }
 
@@ -78,11 +82,16 @@ final class JoinedStream implements ChangeStream {
   }
 
   @Override
-  public void heedsNewerBy(long leftOut) {
-    Patch patch = patches.get(id);
-    if (patch != null) {
-      patches = Map.of(id, new Patch(patch.table(), patch.kept(), false, true, leftOut));
-    }
+  public void heedNewerBy() {
+    isConditional = true;
+  }
+
+  @Override
+  public void endRound(Batch superseded, long leftOut) {
+    requireNonNull(patching).endRound(superseded);
+    Patch patch = requireNonNull(patches.get(id));
+    patches =
+        Map.of(id, new Patch(patch.table(), patch.kept(), false, true, patch.leftOut() + leftOut));
   }
 
   @Override

@@ -2,7 +2,9 @@ package io.isochron.coordinator.write;
 
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.Vector;
 import io.isochron.nodeapi.ChangeFold;
+import io.isochron.nodeapi.NewerBy;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -27,6 +29,22 @@ final class NewerByFold {
   /** Reads back only the keys and that column. */
   boolean hasLateUpsert(int shard) {
     return staged.anyPage(shard, new int[] {column}, (_, fold) -> leaveOut(shard, fold) > 0);
+  }
+
+  /** How many of a shard's {@link Superseded} upserts were late. They affect no other change. */
+  long countLateSuperseded(int shard) {
+    LongAdder late = new LongAdder();
+    NewerBy.Order order = rules.newerByOrder();
+    staged.forEachPageWithSuperseded(
+        shard,
+        new int[] {column},
+        (without, with) -> {
+          Vector committed = rules.committedNewerBy(shard, with.keys());
+          late.add(
+              with.leaveOutLate(column, committed, order)
+                  - without.leaveOutLate(column, committed, order));
+        });
+    return late.sum();
   }
 
   /** Gives every final row of a shard, and returns how many upserts are left out. */

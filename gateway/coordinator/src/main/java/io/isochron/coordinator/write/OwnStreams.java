@@ -103,7 +103,7 @@ final class OwnStreams {
       previous.close();
     }
     long id = next();
-    PatchStream patching = new PatchStream(writes, write, id, patch.table(), maxWait);
+    PatchStream patching = new PatchStream(writes, write, id, patch.table(), false, maxWait);
     patches.put(id, patch);
     patchStreams.put(id, patching);
     var _ = next();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.ByShard;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Sharding;
@@ -12,6 +13,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Locks;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.StagedChunk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -34,19 +36,32 @@ public final class PatchStream {
 
   /**
    * Every delete once more, ahead of all the changes. A chunk keeps only a key's last change, and
-   * an upsert after a delete must still be seen to start from the defaults.
+   * an upsert after a delete must still be seen to start from the defaults. A conditional stream
+   * keeps such deletes in their place, and has its {@link Superseded} changes here instead.
    */
-  private final Stager deletes;
+  private final Stager others;
+
+  private final boolean isConditional;
+
+  /** The first sequence of the present round's changes. */
+  private int round = FIRST_OF_CHANGES;
+
+  private int supersededInRound;
 
   private final ReentrantLock lock = new ReentrantLock();
   private volatile boolean closed;
 
-  PatchStream(Writes writes, long write, long stream, int table, Duration maxWait) {
+  PatchStream(
+      Writes writes, long write, long stream, int table, boolean isConditional, Duration maxWait) {
+    this.isConditional = isConditional;
     this.table = table;
     scheduler = writes.peers().scheduler();
     sharding = requireNonNull(writes.stateOf(write).tables().get(table)).sharding();
     changes = writes.stager(write, stream, FIRST_OF_CHANGES, true, maxWait);
-    deletes = writes.stager(write, stream, FIRST_OF_DELETES, false, maxWait);
+    others =
+        isConditional
+            ? writes.stager(write, stream, StagedChunk.Place.FIRST_SUPERSEDED, true, maxWait)
+            : writes.stager(write, stream, FIRST_OF_DELETES, false, maxWait);
   }
 
   /** As {@link ChangeStream#add(Table, Batch)}. Calls for one key must not overlap. */
@@ -60,7 +75,7 @@ public final class PatchStream {
     ShardedBatch deleted =
         ShardedBatch.of(
             rows.project(ColumnIds.KEY, ColumnIds.OP)
-                .filter(row -> ops.get(row) == ColumnIds.DELETE),
+                .filter(row -> !isConditional && ops.get(row) == ColumnIds.DELETE),
             sharding);
     Locks.holding(
         lock,
@@ -70,7 +85,7 @@ public final class PatchStream {
           }
           changes.add(table, all);
           if (deleted.rows() > 0) {
-            deletes.add(table, deleted);
+            others.add(table, deleted);
           }
         });
   }
@@ -80,16 +95,37 @@ public final class PatchStream {
     Locks.holding(lock, changes::flush);
   }
 
+  /** As {@link ChangeStream#endRound}. No call of {@link #add} may be running. */
+  void endRound(Batch superseded) {
+    cut();
+    supersededInRound = 0;
+    if (superseded.rows() > 0) {
+      ShardedBatch.inPieces(superseded, this::addSuperseded);
+      others.flush();
+    }
+    round = changes.nextPlace().sequence();
+  }
+
+  private void addSuperseded(Batch rows) {
+    Batch staged = new Superseded(round, rows).staged(supersededInRound);
+    supersededInRound += rows.rows();
+    others.add(
+        table,
+        scheduler.call(
+            Scheduler.Pool.WRITE,
+            () -> ShardedBatch.of(staged, ByShard.of(rows.keys(), sharding))));
+  }
+
   /** As {@link Stager#drain}. No call of {@link #add} may be running. */
   List<Staged> drain() {
-    return Write.sum(changes.drain(), deletes.drain());
+    return Write.sum(changes.drain(), others.drain());
   }
 
   /** Ends it, and returns the shards for which nodes may have its chunks. */
   Set<CopyId> discard() {
     close();
     Set<CopyId> touched = changes.discardFrom(Long.MIN_VALUE);
-    touched.addAll(deletes.discardFrom(Long.MIN_VALUE));
+    touched.addAll(others.discardFrom(Long.MIN_VALUE));
     return touched;
   }
 
@@ -99,7 +135,7 @@ public final class PatchStream {
         lock,
         () -> {
           changes.close();
-          deletes.close();
+          others.close();
         });
   }
 }

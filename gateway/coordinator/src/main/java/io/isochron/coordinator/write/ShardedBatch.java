@@ -118,8 +118,7 @@ public final class ShardedBatch {
   private long memoryBytes;
 
   private ShardedBatch(
-      Batch changes, Sharding sharding, @Nullable BufferPool<Room> home, Reordering reordering) {
-    ByShard byShard = ByShard.of(changes.keys(), sharding);
+      Batch changes, ByShard byShard, @Nullable BufferPool<Room> home, Reordering reordering) {
     rows = changes.rows();
     ids = changes.ids();
     starts = byShard.starts();
@@ -148,7 +147,12 @@ public final class ShardedBatch {
 
   /** A copy of these changes. */
   public static ShardedBatch of(Batch changes, Sharding sharding) {
-    return new ShardedBatch(changes, sharding, null, new Reordering());
+    return of(changes, ByShard.of(changes.keys(), sharding));
+  }
+
+  /** The same, in shards that need not be those of their keys. */
+  static ShardedBatch of(Batch changes, ByShard byShard) {
+    return new ShardedBatch(changes, byShard, null, new Reordering());
   }
 
   /** A copy in memory that, if there is much, is used again once the rows have been packed. */
@@ -157,7 +161,8 @@ public final class ShardedBatch {
       return of(changes, sharding);
     }
     Reordering reordering = requireNonNullElseGet(REORDERINGS.take(), Reordering::new);
-    ShardedBatch sharded = new ShardedBatch(changes, sharding, spares, reordering);
+    ShardedBatch sharded =
+        new ShardedBatch(changes, ByShard.of(changes.keys(), sharding), spares, reordering);
     REORDERINGS.give(reordering, reordering.byteSize());
     return sharded;
   }

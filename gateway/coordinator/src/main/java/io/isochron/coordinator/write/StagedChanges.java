@@ -29,6 +29,7 @@ import io.isochron.nodeapi.StagedChunk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,6 +41,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -232,6 +234,56 @@ final class StagedChanges implements StagedRows {
     return false;
   }
 
+  /**
+   * Gives the reader two folds of each page that has {@link Superseded} upserts: one without them,
+   * and one with them in their places. Both have the same keys.
+   */
+  void forEachPageWithSuperseded(
+      int shard, int[] valueIds, BiConsumer<ChangeFold, ChangeFold> reader) {
+    if (read(shard, KeyRange.ALL, List.of(), valueIds).findings.keySet().stream()
+        .noneMatch(StagedChunk.Place::isSuperseded)) {
+      return;
+    }
+    for (byte[] from = KeyRange.ALL.from(); from != null; ) {
+      Page page = read(shard, new KeyRange(from, null), null, valueIds);
+      List<Changes> superseded = page.superseded(valueIds);
+      byte[] first =
+          superseded.stream()
+              .map(it -> it.rows.keys().get(0))
+              .min(Arrays::compareUnsigned)
+              .orElse(null);
+      if (first != null) {
+        List<Changes> changes = new ArrayList<>(page.changes(valueIds));
+        if (Arrays.compareUnsigned(first, from) < 0) {
+          // That key's own changes were on an earlier page.
+          changes.addAll(read(shard, KeyRange.ALL, List.of(first), valueIds).changes(valueIds));
+        }
+        reader.accept(
+            fold(inOrder(changes.stream()), valueIds),
+            fold(inOrder(Stream.concat(superseded.stream(), changes.stream())), valueIds));
+      }
+      from = page.end;
+    }
+  }
+
+  /** Some rows of a chunk, and where they come among the write's changes. */
+  private record Changes(StagedChunk.Place place, Batch rows) {}
+
+  /** Those of one place stay as they were. */
+  private static List<Changes> inOrder(Stream<Changes> changes) {
+    return changes.sorted(Comparator.comparing(Changes::place)).toList();
+  }
+
+  private ChangeFold fold(List<Changes> changes, int[] valueIds) {
+    List<@Nullable Patch> patches = new ArrayList<>();
+    changes.forEach(it -> patches.add(streams.patches.get(it.place.stream())));
+    return new ChangeFold(
+        changes.stream().map(Changes::rows).toList(),
+        patches,
+        present.defaults().project(valueIds),
+        chunk -> rulesOf(changes.get(chunk).place.stream()));
+  }
+
   private BatchCursor pages(
       int shard,
       KeyRange range,
@@ -315,22 +367,39 @@ final class StagedChanges implements StagedRows {
     }
 
     ChangeFold fold(int[] valueIds) {
+      return StagedChanges.this.fold(changes(valueIds), valueIds);
+    }
+
+    List<Changes> changes(int[] valueIds) {
       requireNoLatePart();
-      int[] columns = ColumnIds.union(valueIds, ColumnIds.KEY, ColumnIds.OP);
-      List<Long> order = order();
-      List<Batch> changes = new ArrayList<>();
-      List<@Nullable Patch> patches = new ArrayList<>();
-      for (StageCalls.Finding chunk : withRows()) {
-        Batch rows = PackedBatch.wrap(new ByteSource(chunk.rows())).unpack();
-        rows = end == null ? rows : rows.slice(0, rows.keys().lowerBound(end));
-        changes.add(table.schemas().getLast().conform(rows).project(columns));
-        patches.add(streams.patches.get(chunk.place().stream()));
+      return withRows().stream().map(it -> new Changes(it.place(), rowsOf(it, valueIds))).toList();
+    }
+
+    List<Changes> superseded(int[] valueIds) {
+      List<Changes> all = new ArrayList<>();
+      for (StageCalls.Finding chunk : findings.values()) {
+        Batch rows =
+            chunk.place().isSuperseded() && chunk.rows().length > 0
+                ? rowsOf(chunk, valueIds)
+                : null;
+        Superseded found = rows == null || rows.rows() == 0 ? null : Superseded.read(rows);
+        if (found != null && found.changes().rows() > 0) {
+          all.add(
+              new Changes(
+                  new StagedChunk.Place(chunk.place().stream(), found.round()), found.changes()));
+        }
       }
-      return new ChangeFold(
-          changes,
-          patches,
-          present.defaults().project(valueIds),
-          chunk -> rulesOf(order.get(chunk)));
+      return all;
+    }
+
+    private Batch rowsOf(StageCalls.Finding chunk, int[] valueIds) {
+      Batch rows = PackedBatch.wrap(new ByteSource(chunk.rows())).unpack();
+      rows = end == null ? rows : rows.slice(0, rows.keys().lowerBound(end));
+      return table
+          .schemas()
+          .getLast()
+          .conform(rows)
+          .project(ColumnIds.union(valueIds, ColumnIds.KEY, ColumnIds.OP));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.isochron.gateway.change;
 
+import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
@@ -10,7 +11,6 @@ import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.MemoryBudget.Need;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.schema.Schema;
-import io.isochron.gateway.read.TableAccess;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.nodeapi.NewerBy;
 import java.util.ArrayList;
@@ -18,19 +18,19 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Sends a statement's changes to a table with {@code newer_by}, in a shared write. Only the commit
- * knows what other streams put before them, and a chunk keeps only a key's last change. So that
- * must be the newest of its chunk, and no delete may lie between an earlier chunk and it unseen.
- * One thread at a time; it blocks.
+ * knows what other streams put before them, and a chunk keeps only a key's last change. So a round
+ * sends each key's last change that is not late within it, after the last delete before that. The
+ * other changes go apart, for the commit to count. One thread at a time; it blocks.
  */
 final class ConditionalUpserts implements AutoCloseable {
-  /** It gathers this much, since each round makes up to two chunks for each shard. */
+  /** It gathers this much, since each round makes up to three chunks for each shard. */
   private static final long ROUND_BYTES = 32 << 20;
 
-  private final TableAccess committed;
+  private final ChangeStream stream;
   private final Scheduler scheduler;
   private final Consumer<Batch> sink;
   private final int column;
@@ -38,14 +38,14 @@ final class ConditionalUpserts implements AutoCloseable {
   private final Hold memory;
   private final List<Batch> gathered = new ArrayList<>();
   private long gatheredBytes;
-  private long count;
 
   /** The sink stages changes in chunks that no others share. */
-  ConditionalUpserts(SessionState session, TableAccess committed, Consumer<Batch> sink) {
-    this.committed = committed;
+  ConditionalUpserts(
+      SessionState session, Schema schema, ChangeStream stream, Consumer<Batch> sink) {
+    this.stream = stream;
     this.sink = sink;
     scheduler = session.cluster().scheduler();
-    Schema schema = committed.table().schema();
+    stream.heedNewerBy();
     column = schema.newerBy();
     row = new NewerBy(NewerByOption.order(schema));
     memory = session.memory().hold("upserts that may be late");
@@ -59,41 +59,38 @@ final class ConditionalUpserts implements AutoCloseable {
     }
   }
 
-  /** Sends the rest, and returns how many upserts it has left out. */
-  long finish() {
-    flush();
-    return count;
-  }
-
-  private void flush() {
+  /** Sends what has gathered. */
+  void flush() {
     if (gathered.isEmpty()) {
       return;
     }
     Round round = scheduler.call(Scheduler.Pool.WRITE, () -> new Round(Batch.concat(gathered)));
     gathered.clear();
     gatheredBytes = 0;
-    round.leaveOutReplaced();
-    count += round.late.cardinality();
-    round.send(round.early::get);
-    round.send(at -> !round.early.get(at));
+    Stream.of(round.early, round.last).filter(it -> it.rows() > 0).forEach(sink);
+    stream.endRound(round.superseded, round.late.cardinality());
     memory.set(0);
   }
 
   /** Some changes, in the order in which they came. */
   private final class Round {
-    private final Batch changes;
     private final Vector values;
     private final LongVector ops;
     private final BitSet late = new BitSet();
 
-    /** Those up to a delete that another change of its key follows. */
-    private final BitSet early = new BitSet();
+    private final BitSet isEarly = new BitSet();
+    private final BitSet isSuperseded = new BitSet();
 
-    /** The upserts that follow no delete, and that a later change of their key replaces, by key. */
-    private final List<int[]> replaced = new ArrayList<>();
+    /** Those that follow a delete of their key, and so owe nothing to earlier rounds. */
+    private final BitSet isSettled = new BitSet();
+
+    /** The deletes that an upsert among the last changes follows. */
+    private final Batch early;
+
+    private final Batch last;
+    private final Batch superseded;
 
     Round(Batch changes) {
-      this.changes = changes;
       values = changes.column(column);
       ops = changes.longs(ColumnIds.OP);
       BytesVector keys = changes.keys();
@@ -106,6 +103,16 @@ final class ConditionalUpserts implements AutoCloseable {
           follow(Arrays.copyOfRange(order, from, to));
         }
       }
+      early = changes.filter(isEarly::get);
+      last = changes.filter(at -> !late.get(at) && !isEarly.get(at) && !isSuperseded.get(at));
+      LongVector judged = new LongVector(isSuperseded.cardinality());
+      isSuperseded.stream()
+          .forEach(at -> judged.append(isSettled.get(at) ? ColumnIds.DELETE : ColumnIds.UPSERT));
+      superseded =
+          changes
+              .project(ColumnIds.KEY, column)
+              .filter(isSuperseded::get)
+              .with(ColumnIds.OP, judged);
     }
 
     private boolean isDelete(int change) {
@@ -115,48 +122,24 @@ final class ConditionalUpserts implements AutoCloseable {
     /** Takes the changes of one key. */
     private void follow(int[] all) {
       row.clear();
-      int kept = 0;
-      int firstDelete = all.length;
+      int kept = -1;
       int lastDelete = -1;
       for (int change : all) {
         if (isDelete(change)) {
           row.clear();
-          firstDelete = Math.min(firstDelete, kept);
-          lastDelete = kept;
+          lastDelete = change;
         } else if (!row.offer(values, change)) {
           late.set(change);
           continue;
         }
-        all[kept++] = change;
+        isSuperseded.set(change);
+        isSettled.set(change, lastDelete >= 0);
+        kept = change;
       }
-      for (int i = 0; lastDelete < kept - 1 && i <= lastDelete; i++) {
-        early.set(all[i]);
-      }
-      if (Math.min(firstDelete, kept - 1) > 0) {
-        replaced.add(Arrays.copyOf(all, Math.min(firstDelete, kept - 1)));
-      }
-    }
-
-    /**
-     * They change nothing either way, and the commit will not see them, but they are to be counted.
-     */
-    void leaveOutReplaced() {
-      int[] firsts = replaced.stream().mapToInt(it -> it[0]).toArray();
-      Vector stored =
-          new CommittedRows(committed)
-              .column((BytesVector) changes.keys().select(firsts, firsts.length), column);
-      for (int key = 0; key < firsts.length; key++) {
-        row.set(stored, key);
-        for (int change : replaced.get(key)) {
-          late.set(change, !row.offer(values, change));
-        }
-      }
-    }
-
-    void send(IntPredicate isWanted) {
-      Batch wanted = changes.filter(at -> !late.get(at) && isWanted.test(at));
-      if (wanted.rows() > 0) {
-        sink.accept(wanted);
+      isSuperseded.clear(kept);
+      if (lastDelete >= 0 && lastDelete != kept) {
+        isSuperseded.clear(lastDelete);
+        isEarly.set(lastDelete);
       }
     }
   }

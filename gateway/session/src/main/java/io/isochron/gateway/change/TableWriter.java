@@ -279,7 +279,8 @@ final class TableWriter {
       conditional =
           conditional != null
               ? conditional
-              : new ConditionalUpserts(session, committed, it -> stageApart(it, layout));
+              : new ConditionalUpserts(
+                  session, table().schema(), stream, it -> stageApart(it, layout));
       conditional.add(changes);
       return new Selection(changes.rows());
     }
@@ -781,7 +782,7 @@ final class TableWriter {
       throw duplicate(repeated);
     }
     if (conditional != null) {
-      stream.heedsNewerBy(conditional.finish());
+      conditional.flush();
     }
     if (late != null && late.count() > 0) {
       session.transaction().countLeftOut(late.count());

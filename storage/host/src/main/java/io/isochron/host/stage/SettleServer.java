@@ -48,7 +48,7 @@ public final class SettleServer {
       throw SqlState.UNAVAILABLE.error("it lacks some of the write's stage");
     }
     List<RepeatedKeys.Chunk> chunks =
-        entries.stream()
+        DerivedStreams.inEffect(entries, it -> it.place).stream()
             .map(
                 it ->
                     new RepeatedKeys.Chunk(

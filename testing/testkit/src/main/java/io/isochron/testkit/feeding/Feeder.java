@@ -90,12 +90,6 @@ public final class Feeder {
       owner.run(anyChange(false));
     }
     commit(owner);
-    require(
-        "left_out",
-        owner.run(
-            "SELECT left_out FROM sys.recent_deltas WHERE delta = last_commit_delta() UNION SELECT "
-                + leftOut),
-        List.of(Long.toString(leftOut)));
   }
 
   private void writeInParts() {
@@ -145,6 +139,12 @@ public final class Feeder {
     saved = pending;
     commits.incrementAndGet();
     isSure = random.nextBoolean();
+    require(
+        "left_out",
+        holder.run(
+            "SELECT left_out FROM sys.recent_deltas WHERE delta = last_commit_delta() UNION SELECT "
+                + leftOut),
+        List.of(Long.toString(leftOut)));
   }
 
   private String noteOfWrite() {
