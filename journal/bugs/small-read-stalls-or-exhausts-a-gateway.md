@@ -16,4 +16,6 @@ Padding is added only there, so no count of memory had seen it.
 
 **Test.** `LoopQueriesTest`. The first query now ends at its timeout.
 
-**What is left.** The loop still prints a result's first row whole. Hundreds of columns of 131,000 digits take it seconds.
+**The first row.** The loop still printed that whole, and hundreds of columns of 131,000 digits took it seconds. Looking at the clock between values would cost every read, and one such value is already too slow.
+So a format says whether it can be slow (`NUMERIC`, a long `CHAR`, arrays of those), and what a value would cost. A connection works the first out once for each statement, so other results pay one test of a flag. A costly block goes to another thread (`PortalTest`).
+Grouping by such values counted no steps either, and took 0.27 s for each. A light query that reads a `NUMERIC` now leaves the loop if a row has over 4 KB.

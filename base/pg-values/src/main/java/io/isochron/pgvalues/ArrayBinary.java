@@ -49,6 +49,16 @@ record ArrayBinary(DataType type, ValueFormat element) implements ValueFormat {
   }
 
   @Override
+  public boolean mayWriteSlowly() {
+    return element.mayWriteSlowly();
+  }
+
+  @Override
+  public long writingCost(Vector vector, int row) {
+    return element.writingCost(Elements.unpack(type, vector, row));
+  }
+
+  @Override
   public void write(Vector vector, int row, ByteSink out) {
     Vector values = Elements.unpack(type, vector, row);
     writeInt(values.size() == 0 ? 0 : 1, out);

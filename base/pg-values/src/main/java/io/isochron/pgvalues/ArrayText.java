@@ -70,6 +70,16 @@ record ArrayText(DataType type, ValueFormat element) implements ValueFormat {
   }
 
   @Override
+  public boolean mayWriteSlowly() {
+    return element.mayWriteSlowly();
+  }
+
+  @Override
+  public long writingCost(Vector vector, int row) {
+    return element.writingCost(Elements.unpack(type, vector, row));
+  }
+
+  @Override
   public void write(Vector vector, int row, ByteSink out) {
     Vector values = Elements.unpack(type, vector, row);
     ByteSink text = new ByteSink();

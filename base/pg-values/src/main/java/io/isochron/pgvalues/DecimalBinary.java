@@ -110,6 +110,16 @@ final class DecimalBinary implements ValueFormat, PlainNumbers {
   }
 
   @Override
+  public boolean mayWriteSlowly() {
+    return text.mayWriteSlowly();
+  }
+
+  @Override
+  public long writingCost(Vector vector, int row) {
+    return text.writingCost(vector, row);
+  }
+
+  @Override
   public void write(Vector vector, int row, ByteSink out) {
     ByteSink written = new ByteSink();
     text.write(vector, row, written);

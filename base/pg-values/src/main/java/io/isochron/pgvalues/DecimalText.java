@@ -6,6 +6,7 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
@@ -155,6 +156,19 @@ final class DecimalText implements ValueFormat, PlainNumbers {
 
   static IsochronException tooLarge() {
     return SqlState.NUMBER_OUT_OF_RANGE.error("value overflows numeric format");
+  }
+
+  @Override
+  public boolean mayWriteSlowly() {
+    return type.precision() == 0;
+  }
+
+  @Override
+  public long writingCost(Vector vector, int row) {
+    BytesVector values = (BytesVector) vector;
+    long bytes = values.length(row);
+    // Finding the digits is not linear, and the scale may ask for thousands of zeros.
+    return bytes * bytes / Long.BYTES + Bytes.getInt(values.data(), values.start(row));
   }
 
   @Override

@@ -15,4 +15,23 @@ public interface ValueFormat {
   void parse(byte[] source, int from, int to, Vector out);
 
   void write(Vector vector, int row, ByteSink out);
+
+  /** Whether writing a value can take far longer than its size in a vector suggests. */
+  default boolean mayWriteSlowly() {
+    return false;
+  }
+
+  /** For such a format, roughly how many bytes could be copied in the time that a value takes. */
+  default long writingCost(Vector vector, int row) {
+    return 0;
+  }
+
+  /** The same for all of a vector's values. */
+  default long writingCost(Vector vector) {
+    long cost = 0;
+    for (int row = 0; row < vector.size(); row++) {
+      cost += vector.isNull(row) ? 0 : writingCost(vector, row);
+    }
+    return cost;
+  }
 }

@@ -3,7 +3,6 @@ package io.isochron.pgwire;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.run.MemoryBudget.Account.Hold;
-import io.isochron.pgvalues.ValueFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -14,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a statement, whose rows the client may fetch a few at a time. */
 final class Portal {
+  /** The event loop writes no block that costs more than copying so many bytes. */
+  private static final long MOST_COST_ON_LOOP = 2 << 20;
+
   private @Nullable List<ResultColumn> columns;
   private final FormatCodes codes;
   private final Consumer<@Nullable List<ResultColumn>> onDescribed;
@@ -36,9 +38,10 @@ final class Portal {
   private Runnable requireSameNames = () -> {};
   private Session.@Nullable Step unstarted;
   private @Nullable RowSource source;
-  private ValueFormat[] formats = {};
+  private ResultFormats.Row formats = ResultFormats.Row.EMPTY;
   private RowSource.@Nullable Block block;
   private int nextRow;
+  private boolean isCostly;
   private LongFunction<String> tags = rows -> "SELECT " + rows;
 
   Portal(
@@ -87,11 +90,15 @@ final class Portal {
     return step.run();
   }
 
-  void open(Result.Rows rows, ResultFormats known) {
+  void open(Result.Rows rows, ResultFormats.Row wanted) {
     columns = columns == null ? null : rows.columns();
     source = rows.source();
     tags = rows.source()::tag;
-    formats = known.of(rows.columns(), codes);
+    formats = wanted;
+  }
+
+  void open(Result.Rows rows, ResultFormats known) {
+    open(rows, known.of(rows.columns(), codes));
   }
 
   /** Whether {@link #fetch} and {@link #close} must be kept off the event loop. */
@@ -104,10 +111,22 @@ final class Portal {
    * stops early if that leaves the replies {@linkplain Replies#isOverfull overfull}.
    */
   long fetch(long limit, Replies replies, Runnable afterRow) {
+    return fetch(limit, replies, afterRow, false);
+  }
+
+  /** The same on the event loop, where it also stops before a block that would take long. */
+  long fetchOnLoop(long limit, Replies replies) {
+    return fetch(limit, replies, () -> {}, true);
+  }
+
+  private long fetch(long limit, Replies replies, Runnable afterRow, boolean isOnLoop) {
     long count = 0;
     while (count < limit && source != null) {
       if (block != null && nextRow < block.rows()) {
-        replies.dataRow(block.columns(), nextRow++, formats);
+        if (isOnLoop && isCostly) {
+          break;
+        }
+        replies.dataRow(block.columns(), nextRow++, formats.columns());
         count++;
         afterRow.run();
         if (replies.isOverfull()) {
@@ -119,6 +138,8 @@ final class Portal {
         countBlock();
         if (block == null) {
           closeSource();
+        } else if (!source.blocks()) {
+          isCostly = blockBytes + formats.writingCost(block) > MOST_COST_ON_LOOP;
         }
       }
     }

@@ -516,11 +516,13 @@ final class Queries {
     if (!portal.ranAhead) {
       conversation.answeredOnLoop();
     }
-    long rows = portal.fetch(limit, replies, () -> {});
+    long rows = portal.fetchOnLoop(limit, replies);
     if (rows == limit || portal.hasEnded()) {
       fetched(portal, rows, limit);
     } else {
-      stream(portal, rows, limit); // Rows that are small at hand can be large on the wire.
+      stream(
+          portal, rows,
+          limit); // Rows that are small at hand can be large on the wire, or slow to write.
     }
   }
 

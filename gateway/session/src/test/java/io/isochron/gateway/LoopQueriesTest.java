@@ -120,6 +120,23 @@ class LoopQueriesTest extends GatewayTest {
   }
 
   @Test
+  void aRowOfHugeNumericsArrivesWhole() throws SQLException {
+    one.run("CREATE TABLE #_l (k INT PRIMARY KEY, d NUMERIC); UPSERT INTO #_l VALUES (1, 1e9000)");
+    String huge = "1" + "0".repeat(9000);
+    assertThat(two.run("SELECT d" + ", d".repeat(20) + " FROM #_l WHERE k = 1"))
+        .isEqualTo(huge + ("," + huge).repeat(20));
+  }
+
+  @Test
+  void workOnHugeNumericsLeaves() throws SQLException {
+    one.run("CREATE TABLE #_l (k INT PRIMARY KEY, d NUMERIC)");
+    one.run("UPSERT INTO #_l VALUES (1, 1.5), (2, '1e20000')");
+    two.run("SELECT count(*) FROM #_l");
+    assertThat(staysOnLoop("SELECT count(DISTINCT d) FROM #_l WHERE k = 1")).isTrue();
+    assertThat(staysOnLoop("SELECT count(DISTINCT d) FROM #_l WHERE k = 2")).isFalse();
+  }
+
+  @Test
   void aResultThatNoBufferCouldHoldIsSentAsTheClientTakesIt() throws Exception {
     createThousandRows();
     try (PreparedStatement statement =

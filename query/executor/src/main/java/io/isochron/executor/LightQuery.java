@@ -1,5 +1,6 @@
 package io.isochron.executor;
 
+import io.isochron.core.batch.KeyedRow;
 import io.isochron.core.run.MemoryBudget;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.aggregate.Groups;
@@ -40,12 +41,19 @@ public final class LightQuery {
 
   private static final int MOST_PARTS = 200;
 
+  /** Grouping and sorting count no steps, and take more than linear time in a NUMERIC's size. */
+  private static final int MOST_BYTES_WITH_NUMERICS = 4 << 10;
+
+  private final boolean readsNumerics;
   private final TableRef table;
   private final TableRead read;
   private final boolean callsSession;
 
   private LightQuery(Pipeline pipeline, boolean callsSession) {
     this.callsSession = callsSession;
+    readsNumerics =
+        pipeline.scan().types().stream()
+            .anyMatch(it -> (it.isArray() ? it.element() : it).equals(DataType.NUMERIC));
     table = pipeline.scan().table();
     read =
         TableRead.whole(
@@ -129,6 +137,14 @@ public final class LightQuery {
         && !Types.isJson(type.kind())
         && type.kind() != DataType.Kind.BYTEA
         && !type.isArray();
+  }
+
+  /** Whether it is light over these rows. */
+  public boolean affords(List<KeyedRow> rows) {
+    return !readsNumerics
+        || rows.stream()
+            .map(KeyedRow::row)
+            .noneMatch(it -> it.exists() && it.values().length > MOST_BYTES_WITH_NUMERICS);
   }
 
   public TableRef table() {

@@ -108,7 +108,11 @@ public final class LoopQueries {
                       found -> found.map(it -> it.with(List.of(new KeyedRow(key, it.rows())))));
           case LightQuery.ByValues(FewRows wanted, _) -> LightRead.run(session, target, wanted);
         };
-    return fetched.thenCompose(found -> found.isEmpty() ? general.get() : execute(found.get()));
+    return fetched.thenCompose(
+        found ->
+            found.isEmpty() || !query.affords(found.get().rows())
+                ? general.get()
+                : execute(found.get()));
   }
 
   private CompletableFuture<Result> execute(Found<List<KeyedRow>> found) {
