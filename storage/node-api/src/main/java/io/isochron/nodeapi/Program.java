@@ -2,6 +2,7 @@ package io.isochron.nodeapi;
 
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.Thinning;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Schema;
@@ -39,8 +40,20 @@ public sealed interface Program {
   /**
    * Sends the rows themselves, a {@code PackedBatch} to a page. The scan must return KEY. One key's
    * versions may fill many pages, so after a change of copy some of them may come again.
+   *
+   * @param vouches whether they are taken as the word of the copy's family of engines
    */
-  record Versions(List<Backfill> backfills, Needs needs) implements Program {
+  record Versions(List<Backfill> backfills, Needs needs, @Since(5) boolean vouches)
+      implements Program {
+    public Versions(List<Backfill> backfills, Needs needs) {
+      this(backfills, needs, false);
+    }
+
+    /** Below format 5, every copy that serves can vouch. */
+    public static Versions vouchedFor(List<Backfill> backfills, Needs needs) {
+      return new Versions(backfills, needs, Format.written() >= 5);
+    }
+
     public Versions(List<Backfill> backfills) {
       this(backfills, Needs.EVERY_DELTA);
     }

@@ -6,11 +6,13 @@ import static io.isochron.simulation.HurriedCopiesTest.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Node;
 import io.isochron.coordinator.receipts.LiveCopies;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget;
 import io.isochron.core.schema.IndexKey;
@@ -18,6 +20,8 @@ import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
 import io.isochron.engine.Scan;
+import io.isochron.nodeapi.FamilyVotes;
+import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.Program;
 import io.isochron.nodeapi.RangeCalls;
 import io.isochron.nodeapi.ReadCalls;
@@ -29,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -229,14 +234,165 @@ class LateHistoryTest {
               });
           long last = shard(scene).lastChange();
           Scan scan = Scan.history(last, last, scene.table().everyValueId());
-          LiveCopies copies =
-              new LiveCopies(scene.peers, null, Scene.WAIT, MemoryBudget.unlimited(), () -> {});
-          try (BatchCursor rows = copies.witnessed().versions(scene.table(), scan)) {
+          try (BatchCursor rows = liveCopies(scene).witnessed().versions(scene.table(), scan)) {
             rows.forEach(_ -> {});
           }
 
           assertThat(readFrom).containsOnly(scene.holder("analytic"));
         });
+  }
+
+  @Test
+  void aSealWhoseSourceDiesGoesOnOnlyFromItsWitness() {
+    play(
+        scene -> {
+          String lost = scene.holder("column");
+          String source = scene.holder("analytic");
+          String witness = scene.holder("row");
+          loseWithNoComparison(scene, lost);
+
+          List<String> readFrom = new ArrayList<>();
+          scene.network.tap(
+              (from, to, _, request) -> {
+                if (from.equals("gateway")
+                    && request instanceof ReadCalls.OpenScan open
+                    && open.program() instanceof Program.Versions) {
+                  readFrom.add(to);
+                  scene.node(source).process.pause();
+                }
+              });
+          long last = shard(scene).lastChange();
+          Scan scan = Scan.history(last, last, scene.table().everyValueId());
+          try (BatchCursor rows = liveCopies(scene).witnessed().versions(scene.table(), scan)) {
+            rows.forEach(_ -> {});
+          }
+
+          assertThat(readFrom).containsOnly(source, witness);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itWaitsForKinThatIsSlowOrAway(boolean isAway) {
+    play(
+        scene -> {
+          String lost = scene.holder("column");
+          String kin = scene.holder("analytic");
+          AtomicBoolean isBusy = new AtomicBoolean(!isAway);
+          restartWith(scene, kin, copy -> refusing(copy, "lookup", isBusy));
+          if (isAway) {
+            scene.kill(heirOf(kin));
+          }
+          loseInMidWrite(scene, lost);
+          scene.awaitApplied();
+          if (isAway) {
+            scene.kill(kin);
+          }
+
+          scene.clock.sleep(isAway ? A_WHILE.multipliedBy(2) : Duration.ofMinutes(3));
+          assertThat(conditionOn(scene, heirOf(lost))).isEqualTo(HealthCalls.Condition.LATEST_ONLY);
+
+          scene.restart(kin, Scene.Setup.USUAL);
+          awaitStrikeOff(scene, lost);
+        });
+  }
+
+  @Test
+  void itDoesNotWaitForEverForKinThatIsNotReplaced() {
+    play(
+        scene -> {
+          String lost = scene.holder("column");
+          String kin = scene.holder("analytic");
+          scene.kill(heirOf(kin));
+          loseInMidWrite(scene, lost);
+          scene.awaitApplied();
+          scene.kill(kin);
+
+          scene.clock.sleep(Duration.ofMinutes(2));
+          assertThat(conditionOn(scene, heirOf(lost))).isEqualTo(HealthCalls.Condition.SERVING);
+        });
+  }
+
+  @Test
+  void untilItIsComparedNoOtherCopyIsBuiltFromIt() {
+    play(
+        scene -> {
+          String lost = scene.holder("row");
+          String second = heirOf(scene.holder("memory"));
+          AtomicInteger sent = new AtomicInteger();
+          restartWith(
+              scene,
+              heirOf(lost),
+              copy ->
+                  Plant.intercept(
+                      Copy.class,
+                      refusing(copy, "lookup", new AtomicBoolean(true)),
+                      "scan",
+                      (scan, arguments) -> {
+                        sent.addAndGet(((Scan) arguments[0]).ordered() ? 1 : 0);
+                        return scan.get();
+                      }));
+          scene.archive(shard(scene).released());
+          scene.clock.sleep(A_WHILE);
+          loseInMidWrite(scene, lost);
+          scene.awaitApplied();
+
+          List<String> engines = new ArrayList<>(scene.table().copies());
+          engines.add("memory");
+          scene.writes.run(new Command.SetEngines(scene.table().id(), engines), Scene.WAIT);
+          scene.clock.sleep(A_WHILE);
+
+          assertThat(conditionOn(scene, second)).isEqualTo(HealthCalls.Condition.SERVING);
+          assertThat(conditionOn(scene, heirOf(lost))).isEqualTo(HealthCalls.Condition.LATEST_ONLY);
+          assertThat(sent).hasValue(0);
+        });
+  }
+
+  @Test
+  void untilItIsComparedItsEngineHasNoVoteInACheck() {
+    play(
+        scene -> {
+          String lost = scene.holder("column");
+          loseWithNoComparison(scene, lost);
+          assertThat(scene.table().engines())
+              .filteredOn(it -> !new FamilyVotes(scene.peers).hasVote(it, copyId(scene)))
+              .containsExactly("column");
+
+          scene.restart(heirOf(lost), Scene.Setup.USUAL);
+          awaitStrikeOff(scene, lost);
+          assertThat(new FamilyVotes(scene.peers).hasVote("column", copyId(scene))).isTrue();
+        });
+  }
+
+  private static void loseWithNoComparison(Scene scene, String lost) {
+    restartWith(scene, heirOf(lost), copy -> refusing(copy, "lookup", new AtomicBoolean(true)));
+    loseInMidWrite(scene, lost);
+    scene.awaitApplied();
+  }
+
+  private static Copy refusing(Copy copy, String call, AtomicBoolean isRefusing) {
+    return Plant.intercept(
+        Copy.class,
+        copy,
+        call,
+        (work, _) -> {
+          if (isRefusing.get()) {
+            throw SqlState.UNAVAILABLE.error("not yet");
+          }
+          return work.get();
+        });
+  }
+
+  private static HealthCalls.Condition conditionOn(Scene scene, String node) {
+    Node holder = scene.catalog.state().nodes().get(node);
+    return Futures.join(scene.peers.call(holder, HealthCalls.REPORT, Done.DONE, Scene.WAIT))
+        .copies()
+        .get(copyId(scene))
+        .condition();
+  }
+
+  private static LiveCopies liveCopies(Scene scene) {
+    return new LiveCopies(scene.peers, null, Scene.WAIT, MemoryBudget.unlimited(), () -> {});
   }
 
   static IntStream seeds() {

@@ -23,6 +23,7 @@ import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.IndexKey;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
+import io.isochron.nodeapi.FamilyVotes;
 import io.isochron.nodeapi.HistoryHolds;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.Program;
@@ -86,6 +87,10 @@ public final class Reads {
   /** As evidence for receipts. The check throws once they are no longer wanted. */
   public LiveCopies copies(ReadOptions options, Account memory, Runnable check) {
     return new LiveCopies(peers, options.engine(), options.maxWait(), memory, check);
+  }
+
+  public FamilyVotes votes() {
+    return new FamilyVotes(peers);
   }
 
   public CachedReads cached() {

@@ -26,6 +26,7 @@ import io.isochron.nodeapi.VersionScan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -173,7 +174,10 @@ public final class LiveCopies {
       if (isSealing) {
         routes = agreed(generation, routes, scan, new Program.Sum(backfills));
       }
-      Program program = new Program.Versions(backfills, Program.Needs.ENDS);
+      Program program =
+          isSealing
+              ? Program.Versions.vouchedFor(backfills, Program.Needs.ENDS)
+              : new Program.Versions(backfills, Program.Needs.ENDS);
       List<BatchCursor> shards = new ArrayList<>();
       try {
         for (Route route : routes) {
@@ -194,8 +198,8 @@ public final class LiveCopies {
   }
 
   /**
-   * Compares a copy on each route with one of another family, if one is up. Returns routes to those
-   * copies, since another may have refused to be compared.
+   * Compares a copy on each route with one of another family, if one is up. Returns routes to only
+   * those copies, since any other may differ from them.
    */
   private List<Route> agreed(Table table, List<Route> routes, Scan ordered, Program sum) {
     Map<CopyId, Predicate<Node>> compared = new ConcurrentHashMap<>();
@@ -214,7 +218,8 @@ public final class LiveCopies {
         SHARDS_AT_ONCE,
         route -> {
           Answer first = ask(route, scan, sum);
-          compared.put(route.copy(), nthOr(List.of(first.node), 0, route.copy()));
+          Set<String> names = new HashSet<>(Set.of(first.node.name()));
+          compared.put(route.copy(), it -> names.contains(it.name()));
           Predicate<Node> isWitness =
               it -> it.up() && !Families.areKin(it.role(), first.node.role());
           if (Peers.holders(peers.catalog().state(), route.copy()).stream().anyMatch(isWitness)) {
@@ -224,6 +229,7 @@ public final class LiveCopies {
                         || Peers.holders(peers.catalog().state(), route.copy()).stream()
                             .noneMatch(isWitness);
             Answer second = ask(route(table, route.copy().shard(), scan, orAnyIfNone), scan, sum);
+            names.add(second.node.name());
             if (!first.sum.equals(second.sum)) {
               throw SqlState.DAMAGED.error(
                   "%s and %s disagree on shard %d of \"%s\", so nothing is sealed; run CHECK TABLE, and try again once the wrong copy is rebuilt"

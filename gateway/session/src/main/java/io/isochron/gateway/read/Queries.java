@@ -14,6 +14,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.core.schema.DataType;
+import io.isochron.engine.CopyId;
 import io.isochron.executor.Checksums;
 import io.isochron.executor.Query;
 import io.isochron.executor.context.SequenceCall;
@@ -26,6 +27,7 @@ import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
+import io.isochron.nodeapi.FamilyVotes;
 import io.isochron.nodeapi.HistoryHolds;
 import io.isochron.pgvalues.CopyOptions;
 import io.isochron.pgvalues.CopyWriter;
@@ -308,6 +310,8 @@ public final class Queries {
       Futures.join(CompletableFuture.allOf(sums.values().toArray(CompletableFuture<?>[]::new)));
     }
     sums.forEach((engine, sum) -> check.add(engine, Futures.join(sum)));
+    FamilyVotes votes = session.cluster().reads().votes();
+    check.limitVotes((engine, shard) -> votes.hasVote(engine, new CopyId(table.id(), shard)));
     if (snapshot.state().views().values().stream().anyMatch(it -> it.summarizes(table.id()))) {
       session
           .cluster()

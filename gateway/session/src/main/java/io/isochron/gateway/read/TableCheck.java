@@ -12,11 +12,13 @@ import io.isochron.nodeapi.Families;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,9 @@ final class TableCheck {
 
   private final Map<String, Map<Integer, Totals>> engines = new LinkedHashMap<>();
   private final List<SummaryReads.Fault> faults = new ArrayList<>();
+
+  /** For each disputed shard, the engines that can speak for their families. */
+  private final Map<Integer, List<String>> voters = new HashMap<>();
 
   private final int shardCount;
 
@@ -63,6 +68,13 @@ final class TableCheck {
 
   void add(SummaryReads.Fault fault) {
     faults.add(fault);
+  }
+
+  /** Once all have answered. A new copy may only repeat the other family that it was built from. */
+  void limitVotes(BiPredicate<String, Integer> hasVote) {
+    for (int shard : disputed()) {
+      voters.put(shard, engines.keySet().stream().filter(it -> hasVote.test(it, shard)).toList());
+    }
   }
 
   /**
@@ -119,9 +131,21 @@ final class TableCheck {
             "Engines that share storage code are one vote. An odd one out is rebuilt; check again. With no majority nothing is repaired: compare the rows under SET engine, and see docs/audit.md.");
   }
 
-  /** The engines that agree on a shard and span more families than any others, or none. */
+  /**
+   * The engines that agree on a shard and span more families than any others, with and without
+   * those that have no vote, or none.
+   */
   private List<String> majority(int shard) {
-    return Families.believed(camps(shard), engine -> engine);
+    List<String> believed = Families.believed(camps(shard), engine -> engine);
+    List<String> voting = voters.get(shard);
+    if (voting == null) {
+      return believed;
+    }
+    List<List<String>> votes =
+        camps(shard).stream().map(it -> it.stream().filter(voting::contains).toList()).toList();
+    return Collections.disjoint(believed, Families.believed(votes, engine -> engine))
+        ? List.of()
+        : believed;
   }
 
   private Collection<List<String>> camps(int shard) {

@@ -48,6 +48,18 @@ class TableCheckTest {
     assertThat(check.warning("t")).hasMessageContaining("no majority");
   }
 
+  @Test
+  void aCopyWithNoVoteMakesNoMajority() {
+    answer("row", "01", "01");
+    answer("memory", "01", "02");
+    answer("column", "01", "01");
+    answer("analytic", "02", "01");
+    check.limitVotes((engine, _) -> !engine.equals("column"));
+    assertThat(check.warning("t"))
+        .hasMessageContaining("shards [0], no majority")
+        .hasMessageContaining("shards [1], odd one out: memory");
+  }
+
   private void answer(String engine, String... checksums) {
     check.add(
         engine,

@@ -1,6 +1,7 @@
 package io.isochron.host.copy;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
@@ -22,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,9 @@ final class Completion {
   /** Other copies' rebuilds go first for this long. They may never end. */
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
+  /** Kin that are down, with no node in their place, may never return. */
+  private static final Duration FOR_ABSENT_KIN = Duration.ofMinutes(1);
+
   private final HostServices context;
   private final Scheduler scheduler;
   private final CopyId id;
@@ -45,6 +50,7 @@ final class Completion {
   private final Upkeep upkeep;
   private final Runnable wakeLoop;
   private final AtomicBoolean isRunning = new AtomicBoolean();
+  private volatile @Nullable Deadline forAbsentKin;
 
   Completion(HostServices context, CopyId id, CopySlot slot, Upkeep upkeep, Runnable wakeLoop) {
     this.context = context;
@@ -102,11 +108,11 @@ final class Completion {
     }
     upkeep.alone(() -> onOwnFiles(handle, Futures.asSupplier(copy::checkpoint)));
     scheduler.run(Scheduler.Pool.SYNC, () -> context.rebuilds().markComplete(id));
+    forAbsentKin = null;
     upkeep.soon();
     LOG.info("copy {} has its history", id);
   }
 
-  /** Kin that cannot answer contradict nothing, just as they could not have been built from. */
   private boolean isContradicted(Table table, CopyHandle handle, long delta) {
     if (handle.copy().applied() < delta) {
       throw SqlState.UNAVAILABLE.error("it has yet to catch up");
@@ -116,6 +122,7 @@ final class Completion {
     long salt = scheduler.random().nextLong();
     try (PageCursor kin = context.sources().digestOfKin(id, scan, salt).orElse(null)) {
       if (kin == null) {
+        requireNoKin(table);
         return false;
       }
       byte[] own = onOwnFiles(handle, () -> context.digests().of(handle.copy(), scan, salt));
@@ -123,8 +130,21 @@ final class Completion {
         return !Arrays.equals(own, requireNonNull(kin.next()).bytes());
       } catch (IsochronException e) {
         LOG.info("copy {} cannot be compared with its own family: {}", id, e.getMessage());
+        if (e.state() != SqlState.INTERNAL) {
+          requireNoKin(table);
+        }
         return false;
       }
+    }
+  }
+
+  /** Only a copy whose family has nothing left to say is completed without its word. */
+  private void requireNoKin(Table table) {
+    Deadline patience =
+        requireNonNullElseGet(forAbsentKin, () -> scheduler.deadline(FOR_ABSENT_KIN));
+    forAbsentKin = patience;
+    if (context.sources().expectsKin(id, table, !patience.hasPassed())) {
+      throw SqlState.UNAVAILABLE.error("its own family has yet to answer");
     }
   }
 

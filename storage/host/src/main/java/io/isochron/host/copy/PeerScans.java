@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Scans of the other copies of one of this node's shards. */
 final class PeerScans {
   private static final Duration QUESTION = Duration.ofSeconds(1);
-  private static final Program VERSIONS = new Program.Versions(List.of());
 
+  private final Program versions =
+      Program.Versions.vouchedFor(List.of(), Program.Needs.EVERY_DELTA);
   private final Peers peers;
   private final CopyId id;
   private final Predicate<Node> eligible;
@@ -49,7 +50,7 @@ final class PeerScans {
 
   /** Reads from one copy that has applied the scan's last delta, a preferred one if it can. */
   PageCursor fromOne(Scan scan) {
-    return new ShardScan(peers, route(scan, eligible, wait), scan, VERSIONS);
+    return new ShardScan(peers, route(scan, eligible, wait), scan, versions);
   }
 
   /** Starts a scrub's digest on a preferred copy, if any is up. */
@@ -84,7 +85,7 @@ final class PeerScans {
       return fromOne(scan);
     }
     Route route = route(scan, eligible.and(it -> it.name().equals(node)), Duration.ZERO);
-    return new ShardScan(peers, route, scan, VERSIONS);
+    return new ShardScan(peers, route, scan, versions);
   }
 
   /** The first answer that any copy gives. */

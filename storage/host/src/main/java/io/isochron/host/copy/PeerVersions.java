@@ -16,6 +16,7 @@ import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.host.HostSettings;
 import io.isochron.host.follow.Deletions;
+import io.isochron.nodeapi.FamilyVotes;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.HistoryHolds;
 import io.isochron.nodeapi.Peers;
@@ -149,6 +150,14 @@ public final class PeerVersions {
   /** Starts a scrub's digest on a copy of this node's own family, if any is up. */
   Optional<PageCursor> digestOfKin(CopyId id, Scan scan, long salt) {
     return new PeerScans(peers, id, Sources.USUAL, SOURCE_WAIT).digest(scan, salt);
+  }
+
+  /** Whether a copy of this node's family may yet be compared with its own. */
+  boolean expectsKin(CopyId id, Table table, boolean alsoAbsent) {
+    Node self = peers.catalog().state().nodes().get(peers.catalog().boot().node());
+    FamilyVotes votes = new FamilyVotes(peers);
+    return self != null
+        && (votes.hasKin(self, id) || alsoAbsent && votes.missesKin(self, table, id));
   }
 
   /** Whether any copy waits for its turn. */

@@ -40,7 +40,8 @@ final class Programs {
   static boolean vouches(Program program) {
     return movesHistory(program)
         || program instanceof Program.Digest
-        || program instanceof Program.Sum;
+        || program instanceof Program.Sum
+        || program instanceof Program.Versions versions && versions.vouches();
   }
 
   /** Roughly what a program takes while it waits. A join's small side may travel in it. */
