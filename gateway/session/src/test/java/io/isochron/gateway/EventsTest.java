@@ -6,6 +6,8 @@ import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventsTest extends WithUsers {
   private static final String MINE = " FROM sys.events WHERE object LIKE '#%'";
@@ -93,6 +95,35 @@ class EventsTest extends WithUsers {
     assertThat(ann.run("SELECT kind, detail" + MINE))
         .contains("drop_view")
         .doesNotContain("424242");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE #_t CASCADE",
+        "DROP TABLE #_t CASCADE PURGE",
+        "ALTER TABLE #_t DROP COLUMN id CASCADE",
+        "ALTER TABLE #_t DROP CONSTRAINT #_t_pkey CASCADE",
+        "ALTER TABLE #_child DROP CONSTRAINT owed CASCADE"
+      })
+  void aForeignKeyThatGoesByCascadeHasOneEventForItsAuditors(String drop) throws SQLException {
+    one.run("CREATE TABLE #_t (id INTEGER PRIMARY KEY, n INTEGER)");
+    one.run("CREATE TABLE #_child (id INTEGER PRIMARY KEY CONSTRAINT owed REFERENCES #_t)");
+    one.run("GRANT AUDIT ON #_child TO #_bob");
+    one.run(drop);
+
+    assertThat(bob.run("SELECT kind, object, detail FROM sys.events WHERE detail LIKE 'drop %'"))
+        .isEqualTo("alter_table,%s_child,drop constraint owed".formatted(table));
+  }
+
+  @Test
+  void aDefaultThatGoesWithItsSequenceHasAnEvent() throws SQLException {
+    one.run("CREATE SEQUENCE #_s");
+    one.run("CREATE TABLE #_t (id INTEGER PRIMARY KEY, n BIGINT DEFAULT nextval('#_s'))");
+    one.run("DROP SEQUENCE #_s CASCADE");
+
+    assertThat(one.run("SELECT detail" + MINE + " AND detail LIKE 'drop %'"))
+        .isEqualTo("drop the default of n");
   }
 
   @Test

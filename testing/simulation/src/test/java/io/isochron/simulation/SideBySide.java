@@ -15,6 +15,7 @@ import io.isochron.catalog.machine.Result;
 import io.isochron.catalog.machine.Step;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Edits;
+import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableOptions;
@@ -51,7 +52,9 @@ final class SideBySide {
         && !hasOptions(decided.state())
         && !hasOptions(before)
         && !hasNewWords(before, decision.asked().request())) {
-      if (placesOtherwise(frozen.state(), decided.state(), before)) {
+      if (dropsRecorded(decided) > dropsRecorded(frozen)) {
+        requireSame(FORMAT_4, unrecorded(frozen), unrecorded(decided), "the frozen rules");
+      } else if (placesOtherwise(frozen.state(), decided.state(), before)) {
         requireSame(FORMAT_4, unplaced(frozen), unplaced(decided), "the frozen rules");
       } else {
         requireSame(FORMAT_4, effectOf(frozen), effectOf(decided), "the frozen rules");
@@ -135,9 +138,23 @@ final class SideBySide {
             .flatMap(it -> it.created().values().stream()));
   }
 
-  private static Object unplaced(Step step) {
+  /** The frozen rules have no event for a foreign key or a default that goes by cascade. */
+  private static long dropsRecorded(Step step) {
+    return Stream.concat(
+            step.events().stream().map(EventRecord::action),
+            step.state().writes().values().stream()
+                .flatMap(it -> it.definitions().events().stream()))
+        .filter(it -> it.detail().matches("drop (constraint|the default of) .*"))
+        .count();
+  }
+
+  private static Object unrecorded(Step step) {
     List<Table> tables = tables(step.state()).map(it -> it.withShards(List.of())).toList();
-    return List.of(tables, step.deltas(), step.events(), step.outcome().answer());
+    return List.of(tables, step.deltas(), step.outcome().answer());
+  }
+
+  private static Object unplaced(Step step) {
+    return List.of(unrecorded(step), step.events());
   }
 
   private static void requireSame(StateDigest digest, Object other, Object decided, String what) {

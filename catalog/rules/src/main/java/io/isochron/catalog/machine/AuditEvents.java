@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.EngineList;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.AuditEvent;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Comment;
+import io.isochron.catalog.state.LogicalTable;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
@@ -18,6 +20,9 @@ import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
+import io.isochron.core.schema.Constraint;
+import io.isochron.core.schema.Schema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
@@ -147,7 +152,10 @@ final class AuditEvents {
                         "drop_view",
                         view.name(),
                         rights.sees(Securable.view(view.id())) ? view.query() : ""));
-    return Stream.of(asked, droppedViews, droppedWithColumn(as, draft)).flatMap(it -> it).toList();
+    return Stream.of(
+            asked, droppedViews, droppedWithColumn(as, draft), cascaded(as.command(), draft))
+        .flatMap(it -> it)
+        .toList();
   }
 
   private static Stream<AuditEvent> droppedWithColumn(Command.As as, Draft draft) {
@@ -158,6 +166,33 @@ final class AuditEvents {
     return requireNonNull(draft.before.tables().get(table.id())).indexes().stream()
         .filter(index -> !table.indexes().contains(index))
         .map(index -> AuditEvent.of("drop_index", index.name(), "on " + table.name()));
+  }
+
+  /** The foreign keys and defaults that have gone with what a command dropped. */
+  private static Stream<AuditEvent> cascaded(Command.Definition command, Draft draft) {
+    if (!Dependents.cascades(command)) {
+      return Stream.empty();
+    }
+    List<AuditEvent> events = new ArrayList<>();
+    for (Table table : draft.tables.values()) {
+      Table old = LogicalTable.formerly(table, draft.before.tables()).orElse(table);
+      lostBetween(old.schema(), table.schema())
+          .filter(it -> !command.equals(new Command.ChangeConstraints(table.id(), it)))
+          .map(it -> AuditEvent.of("alter_table", table.name(), Constraints.words(it)))
+          .forEach(it -> events.add(it.about(List.of(old.id()))));
+    }
+    return events.stream();
+  }
+
+  private static Stream<ConstraintChange> lostBetween(Schema old, Schema now) {
+    return Stream.concat(
+        old.constraints(Constraint.ForeignKey.class).stream()
+            .filter(key -> now.constraint(key.name()).isEmpty())
+            .map(key -> new ConstraintChange.Drop(key.name(), true)),
+        now.columns().stream()
+            .filter(
+                it -> old.defaults().containsKey(it.id()) && !now.defaults().containsKey(it.id()))
+            .map(it -> new ConstraintChange.SetDefault(it.name(), null, null)));
   }
 
   static AuditEvent truncation(Table table) {

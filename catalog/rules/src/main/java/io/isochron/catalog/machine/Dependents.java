@@ -150,9 +150,10 @@ final class Dependents {
     }
   }
 
-  private static boolean cascades(Command.Definition command) {
+  static boolean cascades(Command.Definition command) {
     return switch (command) {
       case Command.DropTable drop -> drop.cascade();
+      case Command.DropSequences drop -> drop.cascade();
       case Command.RebuildTable rebuild -> rebuild.cascade();
       case Command.ChangeColumns it ->
           it.change() instanceof ColumnChange.Drop drop && drop.cascade();

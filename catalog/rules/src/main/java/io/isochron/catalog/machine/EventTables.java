@@ -17,7 +17,7 @@ final class EventTables {
   /** One of the events of a command that has just run in a draft. */
   static AuditEvent of(AuditEvent event, Command.Definition command, Draft draft) {
     CatalogState before = draft.before;
-    if (event.kind().equals("drop_view")) {
+    if (event.kind().equals("drop_view") || !event.tables().isEmpty()) {
       return event;
     }
     return event.about(
