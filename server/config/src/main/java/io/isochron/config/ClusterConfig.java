@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls whether every connection is encrypted, as it must be off loopback
  * @param cold where cold history goes, if anywhere
- * @param startWithMemberAbsent whether four of five catalog members may start without the fifth
+ * @param startWithMemberAbsent whether four of five catalog members may start without the fifth.
+ *     That shortens an outage after a power cut. It is off since it can lose a confirmed delta if
+ *     disks come back old, so set it only where they cannot. See journal/four-of-five.md
  */
 public record ClusterConfig(
     boolean tls,

@@ -20,7 +20,11 @@ public final class ColumnProvider implements EngineProvider {
   private final long fewestLocatedRows;
   private final long surelyLocatedRows;
 
-  /** The fault test, whose tables are small, sets the property. */
+  /**
+   * A lower {@code isochron.fewestLocatedRows} gives small segments locators too. It is unset since
+   * they gain no speed from them. Set it to test locators on small tables, as {@code isochron
+   * torture} does; see journal/stamps-at-three-billion-rows.md.
+   */
   public ColumnProvider() {
     this(Long.getLong("isochron.fewestLocatedRows", FEWEST_LOCATED_ROWS), SURELY_LOCATED_ROWS);
   }
