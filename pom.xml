@@ -58,9 +58,13 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- How many JVMs run the fault tests, and how many each other module with minutes of tests gets. -->
+    <!-- How many JVMs share the tests of a module that has minutes of them. testing/suite.sh sets these. -->
     <fault-tests.jvms>1</fault-tests.jvms>
-    <long-tests.jvms>1</long-tests.jvms>
+    <system-tests.jvms>1</system-tests.jvms>
+    <simulation-tests.jvms>1</simulation-tests.jvms>
+    <session-tests.jvms>0.2C</session-tests.jvms>
+    <query-tests.jvms>1</query-tests.jvms>
+    <tests.jvmOptions/>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone>
     <nullaway>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.isochron -XepOpt:NullAway:JSpecifyMode=true</nullaway>
   </properties>
@@ -488,7 +492,7 @@
         <configuration>
           <!-- The simulation runs virtual threads on its own scheduler, which java.lang keeps private,
                and leaves those of killed nodes to the collector. -->
-          <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</argLine>
+          <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false ${tests.jvmOptions}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>
@@ -573,6 +577,30 @@
           Bit-packing code relies on the precedence that every Java reader knows.
         -->
         <errorprone.off>-Xep:ArrayRecordComponent:OFF -Xep:OperatorPrecedence:OFF</errorprone.off>
+      </properties>
+    </profile>
+    <!-- A part of the suite that builds in a folder of its own. ArchUnit knows tests by the last "target". -->
+    <profile>
+      <id>part</id>
+      <activation>
+        <property>
+          <name>part</name>
+        </property>
+      </activation>
+      <build>
+        <directory>${project.basedir}/target/${part}/target</directory>
+      </build>
+    </profile>
+    <!-- A module whose tests another part runs. -->
+    <profile>
+      <id>tested-elsewhere</id>
+      <activation>
+        <file>
+          <exists>${basedir}/target/${part}/tested-elsewhere</exists>
+        </file>
+      </activation>
+      <properties>
+        <maven.test.skip>true</maven.test.skip>
       </properties>
     </profile>
     <!-- The launcher's build. It keeps to its own folder, and lists the jars that each module needs. -->

@@ -14,9 +14,11 @@
   <description>Sessions, transactions and statements.</description>
 
   <properties>
-    <forkCount>0.2C</forkCount>
+    <forkCount>${session-tests.jvms}</forkCount>
     <!-- Classes would otherwise share a cluster, in an order that differs from run to run. -->
     <reuseForks>false</reuseForks>
+    <!-- Each JVM lives for seconds, so the optimizing compiler would cost more than it saves. -->
+    <tests.jvmOptions>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -Xms128m</tests.jvmOptions>
   </properties>
 
   <dependencies>

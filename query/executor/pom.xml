@@ -14,7 +14,7 @@
   <description>Evaluates query plans over column batches.</description>
 
   <properties>
-    <forkCount>${long-tests.jvms}</forkCount>
+    <forkCount>${query-tests.jvms}</forkCount>
   </properties>
 
   <dependencies>

@@ -14,7 +14,7 @@
   <description>Turns statements into plans.</description>
 
   <properties>
-    <forkCount>${long-tests.jvms}</forkCount>
+    <forkCount>${query-tests.jvms}</forkCount>
   </properties>
 
   <dependencies>

@@ -13,6 +13,12 @@
   <artifactId>isochron-simulation</artifactId>
   <description>Whole clusters in one process, on a seeded clock, network and disks.</description>
 
+  <properties>
+    <forkCount>${simulation-tests.jvms}</forkCount>
+    <!-- A world runs on one thread. -->
+    <tests.jvmOptions>-XX:+UseSerialGC</tests.jvmOptions>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.isochron</groupId>

@@ -14,7 +14,7 @@
   <description>Tests of the whole: real processes, the stored formats and the module rules.</description>
 
   <properties>
-    <forkCount>${long-tests.jvms}</forkCount>
+    <forkCount>${system-tests.jvms}</forkCount>
     <env.ISOCHRON_JAVA_OPTS/>
   </properties>
 

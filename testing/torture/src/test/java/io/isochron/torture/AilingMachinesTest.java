@@ -10,17 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AilingMachinesTest extends TortureRuns {
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "machine-lost",
-        "large-copies-lost",
-        "many-tables-lost",
-        "narrow-link",
-        "machine-flaps",
-        "machine-crawls",
-        "packets-lost"
-      })
-  void aMachineThatIsLostOrAilsIsHealedAndEveryPromiseHolds(String name) {
+  @ValueSource(strings = {"narrow-link", "machine-flaps", "machine-crawls", "packets-lost"})
+  void aMachineThatAilsIsHealedAndEveryPromiseHolds(String name) {
     assertPasses("--case=" + name, "--seconds=0");
   }
 

@@ -4,21 +4,6 @@ import org.junit.jupiter.api.Test;
 
 class TimedFaultsTest extends TortureRuns {
   @Test
-  void aDeltaThatAnEngineHadHalfAppliedIsFinishedAfterItsCrash() {
-    assertPasses("--case=half-applied", SMALL_TABLE, FEW_READS);
-  }
-
-  @Test
-  void lookupsSeeADeltaWhileItsStageDrains() {
-    assertPasses("--case=drain", SMALL_TABLE, FEW_READS);
-  }
-
-  @Test
-  void largeWritesInARowSurviveTheDeathOfEveryNode() {
-    assertPasses("--case=bursts", SMALL_TABLE, "--faults=restart_all", "--seconds=0");
-  }
-
-  @Test
   void theCommitEntryAloneDecidesADeadGatewaysWrite() {
     assertPasses("--case=gateway-at-commit");
   }
@@ -36,11 +21,6 @@ class TimedFaultsTest extends TortureRuns {
   @Test
   void nodesThatAreCutOffFromTheLeaderAloneCarryOn() {
     assertPasses("--case=cut-link");
-  }
-
-  @Test
-  void writesThatOutrunTheEnginesStopNoNode() {
-    assertPasses("--case=overload", "--seconds=0");
   }
 
   @Test

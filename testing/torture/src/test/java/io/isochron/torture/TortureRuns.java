@@ -3,13 +3,17 @@ package io.isochron.torture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.cli.kestrel.FreePorts;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,10 +29,24 @@ abstract class TortureRuns {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path work;
 
+  private int firstPort;
+
+  @BeforeEach
+  void claimPorts() throws IOException {
+    Integer fixed = Integer.getInteger("isochron.torture.port");
+    firstPort = fixed != null ? fixed : FreePorts.claim();
+  }
+
+  /** All the cases together would hold most of the ranges that there are. */
+  @AfterEach
+  void releasePorts() throws IOException {
+    FreePorts.release(firstPort);
+  }
+
   void assertPasses(String... options) {
     List<String> all = new ArrayList<>(List.of(options));
     all.add("--work=" + work);
-    all.add("--port=" + Integer.getInteger("isochron.torture.port", 0));
+    all.add("--port=" + firstPort);
     PrintStream console = System.out;
     ByteArrayOutputStream printed = new ByteArrayOutputStream();
     int exit;
