@@ -92,11 +92,10 @@ def versions(span, first):
     types = dict(re.findall(f'({QUOTED}) (.*?)(?:, (?=")|$)', columns, re.S))
     key = re.findall(QUOTED, key)
     table = quoted(span.name)
-    old = (name if name in key else '"sys_old_' + name[1:] for name in types)
-    query = f"SELECT 0::bigint AS sys_ended, sys_from AS sys_written, {', '.join(types)} FROM {table}"
+    ended, source = "0::bigint", table  # Below the floor, a tagged delta can only be read alone.
     if max(first, span.built) < span.through:
-        query += f""" UNION ALL SELECT sys_from, sys_replaced, {', '.join(old)}
-            FROM each_change({literal(table)}, {max(first, span.built)}, {span.through}) WHERE sys_replaced IS NOT NULL"""
+        ended, source = "coalesce(sys_to, 0)", f"each_version({literal(table)}, {max(first, span.built)}, {span.through})"
+    query = f"SELECT {ended} AS sys_ended, sys_from AS sys_written, {', '.join(types)} FROM {source}"
     order = (k if re.match(BUILT_IN, types[k]) else k + ("::text[]" if types[k].endswith("[]") else "::text") for k in key)
     for row in copy(f"SELECT * FROM ({query}) v ORDER BY {', '.join(order)}", span.through):
         ended, rest = row.split(b"\t", 1)

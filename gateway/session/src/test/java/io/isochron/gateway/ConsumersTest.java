@@ -65,6 +65,42 @@ class ConsumersTest extends GatewayTest {
   }
 
   @Test
+  void eachVersionHasTheRowsThatWereWrittenAgainUnchanged() throws SQLException {
+    one.run("CREATE TABLE #_same (id INT PRIMARY KEY, n INT)");
+    one.run("INSERT INTO #_same VALUES (1, 0), (2, 0)");
+    one.run("ALTER TABLE #_same ALTER n TYPE BIGINT USING n + 1");
+    long first = one.commit("UPDATE #_same SET n = 5");
+    long again = one.commit("UPDATE #_same SET n = 5 WHERE id = 1");
+    long last = one.commit("DELETE FROM #_same WHERE id = 2");
+    one.run("ALTER TABLE #_same DROP n; DELETE FROM #_same");
+    String query = "SELECT *, sys_from, sys_to FROM each_version('#_same', %d, %d) ORDER BY 1, 3";
+    for (String engine : List.of("row", "column")) {
+      two.run("SET engine = '" + engine + "'");
+      assertThat(two.run(query.formatted(first, last)))
+          .isEqualTo("1,5,%1$d,%2$d;1,5,%2$d,null;2,5,%1$d,%3$d".formatted(first, again, last));
+      assertThat(two.run(query.formatted(again, again)))
+          .isEqualTo("1,5,%d,null;2,5,%d,null".formatted(again, first));
+    }
+    one.refuses(SqlState.UNDEFINED_TABLE, query.formatted(0, last));
+    one.refuses(SqlState.INVALID_PARAMETER, query.formatted(last, first));
+    one.run("ALTER TABLE #_same TRUNCATE HISTORY BEFORE DELTA " + again);
+    one.refuses(SqlState.HISTORY_GONE, query.formatted(first, last));
+    one.run("DROP TABLE #_same PURGE");
+  }
+
+  @Test
+  void aMaterializedViewHasNeitherChangesNorVersions() throws SQLException {
+    one.run("CREATE MATERIALIZED VIEW #_counts AS SELECT n, count(*) FROM # GROUP BY n");
+    long last = one.commit("UPSERT INTO # VALUES (1, 'x', 7)");
+    for (String function : List.of("each_change", "each_version", "changes")) {
+      one.refuses(
+          SqlState.NOT_SUPPORTED,
+          "SELECT * FROM %s('#_counts', %d, %d)".formatted(function, loaded, last));
+    }
+    one.run("DROP MATERIALIZED VIEW #_counts");
+  }
+
+  @Test
   void theWidestTableGivesAllItsOldValuesBesideTheNew() throws SQLException {
     List<String> names = IntStream.range(0, 1500).mapToObj(i -> "c" + i).toList();
     one.run("CREATE TABLE #_wide (id INT PRIMARY KEY, " + String.join(" INT, ", names) + " INT)");

@@ -79,6 +79,7 @@ class AccessTest extends OnCluster {
       reader SELECT * FROM changes('t', 0, #)
       reader SELECT * FROM gone FOR SYSTEM_TIME AS OF DELTA #
       reader SELECT sys_old_n FROM each_change('t', 0, #)
+      reader SELECT sys_to FROM each_version('t', 0, #)
       reader SELECT table_origin('t')
       anyone SELECT await_delta_after(0)
       reader CREATE CONSUMER c FOR TABLE t

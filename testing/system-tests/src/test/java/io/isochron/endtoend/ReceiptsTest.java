@@ -162,6 +162,7 @@ class ReceiptsTest extends OnTwoSites {
         "CREATE TABLE idle (id INT PRIMARY KEY)");
     Path chain = backUp("chain", "--incremental");
     long middle = first.commit(fill.formatted(invoices, 5000, 7000));
+    first.run("UPDATE %s SET net = net WHERE id %% 4 = 0".formatted(invoices));
     first.run("DELETE FROM %s WHERE id %% 10 = 0".formatted(invoices));
     String tables = "FOR TABLE %s, keyless, idle".formatted(invoices);
     String december = seal("december", tables);

@@ -43,8 +43,8 @@ public record TableRef(
     /** Those valid at an instant. One TIMESTAMPTZ argument. */
     AS_OF_TIME,
     /**
-     * Every retained version up to the statement's delta. No arguments, or for one generation of
-     * several, the first and last delta that it is read at.
+     * Every retained version up to the statement's delta. No arguments, or the first and last delta
+     * at which one generation is read.
      */
     HISTORY,
     /** The net change of each key after one delta and up to another. Two BIGINT arguments. */

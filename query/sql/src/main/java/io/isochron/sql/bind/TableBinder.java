@@ -129,6 +129,11 @@ final class TableBinder {
     if (function.equals("each_change") && arguments.size() == 3) {
       return table(name(arguments.getFirst()), Period.EACH_CHANGE, arguments.subList(1, 3));
     }
+    if (function.equals("each_version") && arguments.size() == 3) {
+      // It needs what each change in those deltas needs, and scans the versions as they are.
+      TableName name = name(arguments.getFirst());
+      return table(name, when(Period.EACH_CHANGE, arguments.subList(1, 3)), Period.HISTORY);
+    }
     if (function.equals("generate_series") && arguments.size() >= 2 && arguments.size() <= 3) {
       return series(new ExprBinder(queries, outer, "functions in FROM").bindAll(arguments), source);
     }
@@ -165,7 +170,7 @@ final class TableBinder {
         || function.equals("pg_partition_ancestors")) {
       return table(new TableName("pg_catalog", function), Period.CURRENT, List.of());
     }
-    if (Set.of("changes", "each_change", "generate_series").contains(function)) {
+    if (Set.of("changes", "each_change", "each_version", "generate_series").contains(function)) {
       throw syntax.unsupported("function " + function + " with these arguments in FROM", source);
     }
     // Any other gives what it would in a select list.
@@ -196,6 +201,11 @@ final class TableBinder {
   }
 
   private From table(TableName name, Period period, List<SqlNode> arguments) {
+    When when = when(period, arguments);
+    return table(name, when, when.period);
+  }
+
+  private When when(Period period, List<SqlNode> arguments) {
     DataType type = period == Period.AS_OF_TIME ? DataType.TIMESTAMPTZ : DataType.BIGINT;
     ExprBinder binder = new ExprBinder(queries, Scope.EMPTY, "FOR SYSTEM_TIME");
     List<Operand> operands =
@@ -226,17 +236,15 @@ final class TableBinder {
       }
     }
     When inherited = queries.binding.whenOfView;
-    return table(
-        name,
-        period == Period.CURRENT && inherited != null
-            ? inherited
-            : new When(period, List.copyOf(operands), values));
+    return period == Period.CURRENT && inherited != null
+        ? inherited
+        : new When(period, List.copyOf(operands), values);
   }
 
   /** A period, with its arguments as they are written and as they are computed. */
   record When(Period period, List<Operand> operands, List<Expr> values) {}
 
-  private From table(TableName name, When when) {
+  private From table(TableName name, When when, Period scanned) {
     Period period = when.period;
     Tables.Reference reference =
         new Tables.Reference(name, period, when.operands, false, queries.binding.view());
@@ -255,7 +263,7 @@ final class TableBinder {
           case Tables.Stored table ->
               stored(
                   name.name(),
-                  new TableRef(table.id(), table.name(), table.schema(), period, when.values));
+                  new TableRef(table.id(), table.name(), table.schema(), scanned, when.values));
           case Tables.SystemView view when period == Period.CURRENT -> {
             List<DataType> types = view.columns().stream().map(Column::type).toList();
             List<String> names = view.columns().stream().map(Column::name).toList();
@@ -305,7 +313,7 @@ final class TableBinder {
 
   /** A materialized view at a delta is its query over its table at that delta. */
   private From materializedAt(TableName name, Tables.View view, When when) {
-    if (when.period == Period.HISTORY || when.period == Period.CHANGES) {
+    if (when.period == Period.HISTORY || when.period.isChanges()) {
       throw SqlState.NOT_SUPPORTED.error(
           "the rows of materialized view %s have no versions; read it AS OF one delta at a time"
               .formatted(name));
