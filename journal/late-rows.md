@@ -23,6 +23,18 @@ So a joined stream sorts 32 MB at a time, drops what is lower than an earlier ro
 
 At first the count was not exact: an upsert that a later change replaces never reached the fold, and was judged against the committed row alone. See [the bug](bugs/left-out-was-off.md).
 
+## Deletes
+
+The rule speaks of upserts and of a stored row. So a retry of 12:02 brings back a row that 12:04 deleted, and its own deletes remove rows that 12:04 made again. Both would surprise someone who expects loads to commute. We kept the rule, for these reasons.
+
+| Option | Why not |
+| --- | --- |
+| Judge an upsert by the deleted row's last version | Retention, `TRUNCATE HISTORY` and `ERASE` remove that version, so one load would give different rows on different days. Every new key would need a search of the history, cold files too. A last version also does not say when the delete happened: 12:00 stored, 12:04 deleted and 12:02 retried passes |
+| Keep a tombstone with the delete's value | `DELETE` has no value to give it. Every engine, checksum, backup and standby would carry rows that no query shows, for ever or until a second horizon. That is a new format |
+| Leave out a delete whose own value is lower | Often it has none. Debezium's deletes have only the key, with NULL or zeros elsewhere, and `load --replace` and `DELETE` have no value either. Those would all be dropped as late, or need exceptions. It would also mend only one of the two cases |
+
+A feed that needs both can mark a row as deleted by an upsert, and read through a view. That is the tombstone, with a value that the feed chose, and the manual shows it.
+
 ## Figures
 
 Ten million rows over ten million, 523 MB of CSV. One run each, with a load average of over 100 on 28 cores, so read them only as rough ratios.
