@@ -13,6 +13,7 @@ enum Case {
   GATEWAY_AT_COMMIT(0, run -> TimedFaults.play(run, TimedFaults::gatewayAtCommit)),
   JOINED_STREAM(0, run -> TimedFaults.play(run, TimedFaults::joinedStream)),
   TROUBLED_LOADS(200_000, TroubledLoads::play),
+  CHECKED_LOADS(0, CheckedLoads::play),
   SEALER_WIPED(0, run -> TimedFaults.play(run, TimedFaults::sealerWiped)),
   DEPOSED_LEADER(0, run -> TimedFaults.play(run, TimedFaults::deposedLeader)),
   HISTORY_MOVES(0, HistoryMoves::play),

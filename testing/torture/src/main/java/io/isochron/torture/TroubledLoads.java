@@ -72,11 +72,11 @@ final class TroubledLoads {
     }
   }
 
-  private static boolean isChunks(Flow flow, Frame frame) {
+  static boolean isChunks(Flow flow, Frame frame) {
     return !flow.replies() && flow.from().startsWith(Rig.GATEWAY) && frame.names("stage");
   }
 
-  private static boolean isCommit(Flow flow, Frame frame) {
+  static boolean isCommit(Flow flow, Frame frame) {
     return flow.from().startsWith(Rig.GATEWAY)
         && frame.names("catalog.submit")
         && frame.names("Commit");

@@ -7,4 +7,9 @@ class TroubledLoadsTest extends TortureRuns {
   void noLoadStartsOverForOneLostOrSlowGateway() {
     assertPasses("--case=troubled-loads", SMALL_TABLE, FEW_READS);
   }
+
+  @Test
+  void aLoadOfSeveralTablesShowsWholeAndOnlyIfItIsSaved() {
+    assertPasses("--case=checked-loads", "--seconds=1");
+  }
 }
