@@ -20,7 +20,7 @@ public final class BulkWrites {
   /** After its last chunk, a write has been sealed or has stalled within this time. */
   private static final Duration SEALING = Duration.ofMillis(300);
 
-  /** With nothing large for this long, no next write is taken to be on its way. */
+  /** So long after a large write was applied, no next write is taken to be on its way. */
   private static final Duration LULL = Duration.ofSeconds(2);
 
   /** Far less than makes a gateway give up on a node. */
@@ -75,6 +75,9 @@ public final class BulkWrites {
     try {
       apply.run();
     } finally {
+      if (large > 0) {
+        lull = scheduler.deadline(LULL);
+      }
       applies.addAndGet(-large);
     }
   }
@@ -107,7 +110,7 @@ public final class BulkWrites {
 
   /** Whether large writes are coming one after another, and so need the cores. */
   public boolean areFlowing() {
-    return !lull.hasPassed();
+    return applies.get() > 0 || !lull.hasPassed();
   }
 
   /** The staged bytes that have been applied and not checkpointed, as a share of their bound. */

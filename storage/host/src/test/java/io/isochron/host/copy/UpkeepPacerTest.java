@@ -67,6 +67,20 @@ class UpkeepPacerTest {
   }
 
   @Test
+  void aLullIsCountedFromTheEndOfALongApply() {
+    play(
+        node -> {
+          node.ask(node.pacer::checkpoint);
+          node.writes.applying(MESSAGE);
+          node.writes.whileApplying(MESSAGE, () -> node.clock.sleep(Duration.ofSeconds(5)));
+          node.clock.sleep(Duration.ofSeconds(1));
+          assertThat(node.begun).hasValue(1);
+          node.clock.sleep(Duration.ofSeconds(2));
+          assertThat(node.begun).hasValue(10);
+        });
+  }
+
+  @Test
   void aCheckpointUnderWayLeavesTheDiskToTheNextCommitButNeverStops() {
     play(
         node -> {
