@@ -35,6 +35,18 @@ Three million rows, 285 MB, into four network namespaces with a gateway and two 
 
 The main job's 12.2 s for the last row did not show at this size, so the gain there is not measured. In the fault test a load whose owner froze at its commit ended 1.2 s after that. Eight healthy loads whose notes were kept repeated nothing.
 
+## A loss while the write opens
+
+The load started over, though nothing had been sent. It could not cancel a write whose id it had never heard, so a second try was refused until the catalog gave that gateway up, after 5 s or more.
+
+| Option | Verdict |
+| --- | --- |
+| Cancel whichever write has the label | It may be another run's, whose open had made ours fail |
+| Ask for the id before the write is shared | One more query in every load |
+| **Share the write only after the open's answer** | Chosen. It costs one round trip. After that answer the label's write is ours, and is cancelled. Before it, ours is unshared if it exists, so waiting for its tables has the catalog [roll it back](healing-by-need.md#one-view-of-health) after 0.7 s of silence |
+
+The wait is made without the label, since a refusal for the label does not count as being in a write's way.
+
 ## What is left
 
-A load starts over if its gateway is lost before the write has an id, or while `--replace` reads the table. Nothing has been sent by then. It also does if the owner's gateway answers clients, is cut off from the cluster, and has no part that shows it.
+A load starts over if the owner's gateway answers clients, is cut off from the cluster, and has no part that shows it.

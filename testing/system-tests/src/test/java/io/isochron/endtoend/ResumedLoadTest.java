@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A load goes on through the other gateway when one fails, under the write that it has. */
 class ResumedLoadTest extends OnCluster {
@@ -64,6 +65,22 @@ class ResumedLoadTest extends OnCluster {
       assertThat(notes.isEmpty()).isEqualTo(!gateway.wentWrong());
     }
     assertThat(notes).allMatch(note -> note.startsWith("going on"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LOCK", "write_id"})
+  void aLoadOutlivesAGatewayThatStallsWhileItOpensTheWrite(String word, @TempDir Path folder)
+      throws Exception {
+    Load load = overlappingFiles("opening_" + word, folder);
+    List<String> notes = new CopyOnWriteArrayList<>();
+    try (FaultyGateway gateway =
+        new FaultyGateway(cluster.connection(), FaultyGateway.Fault.STALLS, word)) {
+      // A load picks its gateway at random.
+      while (!gateway.wentWrong()) {
+        assertLoadedOnce(load.table(), Loader.load(gateway.withSoundOne(), load, notes::add));
+      }
+    }
+    assertThat(notes).isNotEmpty().allMatch(note -> note.startsWith("going on"));
   }
 
   @Test

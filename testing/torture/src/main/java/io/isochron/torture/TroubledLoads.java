@@ -50,6 +50,10 @@ final class TroubledLoads {
           (trial, auditor) -> {
             // Other writes would meet the rules that are meant for the load's frames.
             try (var _ = Traffic.readers(trial, run.random)) {
+              loads.ownerFreezes(submits("Open"), true);
+              auditor.awaitHealed();
+              loads.ownerFreezes(submits("Extend"), false);
+              auditor.awaitHealed();
               loads.ownerFreezes(TroubledLoads::isChunks, false);
               auditor.awaitHealed();
               loads.ownerFreezes(TroubledLoads::isCommit, false);
@@ -77,27 +81,45 @@ final class TroubledLoads {
   }
 
   static boolean isCommit(Flow flow, Frame frame) {
-    return flow.from().startsWith(Rig.GATEWAY)
-        && frame.names("catalog.submit")
-        && frame.names("Commit");
+    return submits("Commit").test(flow, frame);
   }
 
-  /** {@code hasCommitted} lets the frame take effect first, unknown to its gateway. */
-  private void ownerFreezes(BiPredicate<Flow, Frame> step, boolean hasCommitted) {
+  private static BiPredicate<Flow, Frame> submits(String command) {
+    return (flow, frame) ->
+        flow.from().startsWith(Rig.GATEWAY)
+            && frame.names("catalog.submit")
+            && frame.names(command);
+  }
+
+  /** {@code takesEffect} lets the frame open or end the write first, unknown to its gateway. */
+  private void ownerFreezes(BiPredicate<Flow, Frame> step, boolean takesEffect) {
     String leader = rig.leader();
     String engine = rig.engineNodes().get(run.random.nextInt(rig.engineNodes().size()));
-    Switchboard.Rule held = network.impose(Effect.DETAIN, step);
+    CompletableFuture<String> sender = new CompletableFuture<>();
+    Switchboard.Rule held =
+        network.impose(
+            Effect.DETAIN,
+            (flow, frame) -> {
+              boolean isStep = step.test(flow, frame);
+              if (isStep) {
+                sender.complete(flow.from());
+              }
+              return isStep;
+            });
     Running load = new Running();
     rig.patience().until("the load reaches its step", () -> held.hasFired() || load.hasEnded());
     List<String> owners = rig.ask("SELECT gateway" + Running.OPEN);
-    Broken.unless(owners.size() == 1, "a load that was held up has the writes " + owners);
-    String owner = owners.getFirst();
-    if (hasCommitted) {
+    Broken.unless(
+        !load.hasEnded() && owners.size() <= 1, "a load that was held up has the writes " + owners);
+    String owner = owners.isEmpty() ? sender.join() : owners.getFirst();
+    if (takesEffect) {
       int other = 1 - rig.nodes(Rig.GATEWAY).indexOf(owner);
       network.cut(flow -> flow.to().equals(owner));
       held.lift();
       rig.patience()
-          .until("it commits", () -> rig.ask(other, "SELECT gateway" + Running.OPEN).isEmpty());
+          .until(
+              "it takes effect",
+              () -> !rig.ask(other, "SELECT gateway" + Running.OPEN).equals(owners));
     }
     rig.pauseTogether(List.of(owner, leader, engine));
     // A frame of the frozen gateway's arrives only once the load is over.

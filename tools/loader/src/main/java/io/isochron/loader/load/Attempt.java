@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,17 @@ import org.jspecify.annotations.Nullable;
 final class Attempt implements AutoCloseable {
   /** Well over the 30 s that a gateway waits for the cluster before it answers with an error. */
   static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** Well over the time in which the catalog rolls back a silent gateway's write. */
+  private static final Duration STRANDED_WAIT = Duration.ofSeconds(10);
+
+  /** A write that others may join, with what is to go into each of its tables. */
+  private record Opening(
+      WireConnection owner,
+      String write,
+      List<TableColumns> columns,
+      List<List<List<Piece>>> files,
+      List<Target> targets) {}
 
   private final Connections connections;
 
@@ -118,21 +130,22 @@ final class Attempt implements AutoCloseable {
       @Nullable String abandoned,
       Runnable beforeCommit)
       throws SQLException {
-    WireConnection owner = connections.open(turn, PATIENCE);
+    WireConnection first = connections.open(turn, PATIENCE);
     connected = true;
-    if (abandoned != null) {
-      cancel(owner, abandoned);
+    Opening opening;
+    try {
+      if (abandoned != null) {
+        cancel(first, abandoned::equals);
+      }
+      progress.reached("logged in");
+      opening = open(first, tidy);
+    } catch (SQLException e) {
+      opening = openElsewhere(first, e, abandoned, tidy);
     }
-    progress.reached("logged in");
-    List<TableColumns> columns = open(owner);
-    progress.reached("opened");
-    List<List<List<Piece>>> files = new ArrayList<>();
-    for (int i = 0; i < portions.size(); i++) {
-      files.add(portions.get(i).inputs().pieces(columns.get(i), load.dialect(), tidy, notes));
-    }
-    writeId = owner.answer().getFirst();
-    List<Target> targets = targets(owner);
-    Owner holder = new Owner(connections, turn, owner, writeId, "");
+    List<TableColumns> columns = opening.columns;
+    List<List<List<Piece>>> files = opening.files;
+    List<Target> targets = opening.targets;
+    Owner holder = new Owner(connections, turn, opening.owner, opening.write, "");
     holder.watch();
     if (twin != null) {
       requireUnused(holder, twin);
@@ -143,7 +156,7 @@ final class Attempt implements AutoCloseable {
               .formatted(previous));
     }
     progress.reached("planned");
-    String setUp = "SET write = " + Sql.literal(writeId) + "; " + setZone();
+    String setUp = "SET write = " + Sql.literal(opening.write) + "; " + setZone();
     List<TableColumns> tables = new ArrayList<>();
     for (int i = 0; i < portions.size(); i++) {
       tables.add(new TableColumns(targets.get(i).tableName(), columns.get(i).fields()));
@@ -262,24 +275,71 @@ final class Attempt implements AutoCloseable {
     return ids.toString();
   }
 
-  /** If that write is committing, exactly one of the two wins, and the label then says which. */
-  private void cancel(WireConnection owner, String write) throws SQLException {
+  /**
+   * Ends the write that has the label, if it is the one meant. If that is committing, exactly one
+   * of the two wins, and the label then says which.
+   */
+  private void cancel(WireConnection owner, Predicate<String> isMeant) throws SQLException {
     String label = Sql.literal(requireNonNull(load.label()));
-    if (owner.run("SELECT write_id FROM sys.writes WHERE label = " + label).contains(write)) {
-      owner.run("SELECT cancel_write(" + Sql.literal(write) + ")");
+    for (String write : owner.run("SELECT write_id FROM sys.writes WHERE label = " + label)) {
+      if (isMeant.test(write)) {
+        owner.run("SELECT cancel_write(" + Sql.literal(write) + ")");
+      }
     }
+  }
+
+  private Opening open(WireConnection owner, boolean tidy) throws SQLException {
+    List<TableColumns> columns = lock(owner);
+    progress.reached("opened");
+    List<List<List<Piece>>> files = new ArrayList<>();
+    for (int i = 0; i < portions.size(); i++) {
+      files.add(portions.get(i).inputs().pieces(columns.get(i), load.dialect(), tidy, notes));
+    }
+    String write = owner.answer().getFirst();
+    writeId = write;
+    return new Opening(owner, write, columns, files, targets(owner));
+  }
+
+  /** Goes on after a gateway was lost while it opened the write. Throws that loss if it cannot. */
+  private Opening openElsewhere(
+      WireConnection lost, SQLException loss, @Nullable String abandoned, boolean tidy)
+      throws SQLException {
+    if (!Gateways.isGatewayTrouble(loss) || connections.isClosed()) {
+      throw loss;
+    }
+    connections.blame(lost);
+    lost.close();
+    try {
+      WireConnection next = connections.openAvoiding(List.of(lost), turn, PATIENCE);
+      notes.accept("going on through the other gateways: " + Sql.describe(loss));
+      cancel(next, write -> opened || write.equals(abandoned));
+      if (!opened) {
+        // The label may be another run's. If it is this one's, waiting for the tables frees it.
+        next.run(
+            "BEGIN; SET LOCAL lock_timeout = %d; %s; ROLLBACK"
+                .formatted(STRANDED_WAIT.toMillis(), lockTables()));
+      }
+      return open(next, tidy);
+    } catch (SQLException e) {
+      loss.addSuppressed(e);
+      throw loss;
+    }
+  }
+
+  private String lockTables() {
+    StringJoiner tables = new StringJoiner(", ", "LOCK TABLE ", "");
+    for (Portion portion : portions) {
+      tables.add(portion.sql());
+    }
+    return tables.toString();
   }
 
   /**
    * Takes the label and the table, whose columns then cannot change, and asks for the write's id.
    */
-  private List<TableColumns> open(WireConnection owner) throws SQLException {
+  private List<TableColumns> lock(WireConnection owner) throws SQLException {
     String label = requireNonNull(load.label());
-    StringJoiner tables = new StringJoiner(", ");
-    for (Portion portion : portions) {
-      tables.add(portion.sql());
-    }
-    owner.ask("BEGIN; SET LOCAL label = " + Sql.literal(label) + "; LOCK TABLE " + tables);
+    owner.ask("BEGIN; SET LOCAL label = " + Sql.literal(label) + "; " + lockTables());
     boolean mayBeExport = load.dialect().asWritten();
     List<TableColumns> columns = new ArrayList<>();
     for (Portion portion : portions) {
@@ -290,15 +350,18 @@ final class Attempt implements AutoCloseable {
                 + Sql.literal(portion.sql())
                 + "::regclass");
       }
+      if (columns.isEmpty()) {
+        owner.answer();
+        if (!opened) {
+          opened = true;
+          watchdog.watch(label);
+        }
+      }
       if (columns.size() == portions.size() - 1) {
-        // Opens the write to other connections, while the files' heads are being read.
+        // Opens the write to other connections, while the files' heads are being read. The catalog
+        // then waits longer for a silent gateway, so the write must be known for this load's first.
         owner.ask("SELECT write_id()");
         owner.ask(Target.query(portions.getFirst()));
-      }
-      if (!opened) {
-        owner.answer();
-        opened = true;
-        watchdog.watch(label);
       }
       columns.add(
           new TableColumns(
