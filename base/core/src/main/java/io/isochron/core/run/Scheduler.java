@@ -35,6 +35,8 @@ public interface Scheduler {
     SPARE_REPORT,
     /** Encoding, staging and applying writes. */
     WRITE,
+    /** {@link StepsAhead} of a rebuild, for which any core that is free will do. */
+    AHEAD,
     /** Waiting for the disk to sync. */
     SYNC,
     /** Work that waits for the cold store, which may be slow or away. */

@@ -97,6 +97,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
                 Math.clamp(
                     Runtime.getRuntime().maxMemory() / REPORT_THREAD_BYTES, 2, Math.max(2, cores));
             case WRITE -> Math.max(2, writeCores);
+            case AHEAD -> Math.max(2, cores);
             case SYNC -> 16;
             case COLD, COLD_LOOKUP, ARCHIVE -> Math.max(8, cores);
             case BACKGROUND -> Math.max(2, writeCores / 2);
@@ -107,7 +108,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
             case SYNC -> Duty.ORDINARY;
             case QUERY, REPORT, SPARE_REPORT, COLD -> Duty.QUERY;
             case COLD_LOOKUP -> Duty.TRANSFER;
-            case WRITE, ARCHIVE -> Duty.WRITE;
+            case WRITE, AHEAD, ARCHIVE -> Duty.WRITE;
             case BACKGROUND -> Duty.BACKGROUND;
           };
       String name = pool.name().toLowerCase(Locale.ROOT);

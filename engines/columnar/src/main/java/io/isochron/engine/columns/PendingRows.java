@@ -13,14 +13,16 @@ final class PendingRows {
   static final int CHUNK_BYTES = 1 << 20;
 
   private final Consumer<Batch> chunks;
+  private final boolean lends;
   private int[] ids = new int[0];
   private Vector[] vectors = new Vector[0];
   private int[] listed = new int[0];
   private int rows;
   private long bytes;
 
-  /** Lends each chunk to {@code chunks}. */
-  PendingRows(Consumer<Batch> chunks) {
+  /** Lends each chunk to {@code chunks}, or else gives it for good. */
+  PendingRows(Consumer<Batch> chunks, boolean lends) {
+    this.lends = lends;
     this.chunks = chunks;
   }
 
@@ -88,6 +90,10 @@ final class PendingRows {
   void flush() {
     if (rows > 0) {
       chunks.accept(new Batch(rows, ids, vectors));
+      if (!lends) {
+        ids = new int[0];
+        vectors = new Vector[0];
+      }
       for (Vector vector : vectors) {
         vector.truncate(0);
       }

@@ -6,6 +6,7 @@ import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.disk.BlockReader;
 import io.isochron.core.disk.BlockRef;
+import io.isochron.core.run.StepsAhead;
 import io.isochron.core.run.YieldPoint;
 import io.isochron.engine.files.FileSet;
 import java.util.ArrayList;
@@ -74,8 +75,10 @@ public final class RunStore {
     Consumer<Consumer<Batch>> all =
         output -> {
           head.forEach(output);
-          Batch spent = head.isEmpty() ? null : head.getLast();
-          for (Batch batch = rows.next(spent); batch != null; batch = rows.next(batch)) {
+          // A chunk that another thread packs is needed after the next batch has been made.
+          boolean reuses = !StepsAhead.areOffered();
+          Batch batch = head.isEmpty() ? null : head.getLast();
+          while ((batch = rows.next(reuses ? batch : null)) != null) {
             output.accept(batch);
             YieldPoint.pass();
           }

@@ -1,21 +1,18 @@
 package io.isochron.engine.columns;
 
 import io.isochron.core.batch.Batch;
-import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
-import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
-import io.isochron.core.bytes.ByteSource;
-import io.isochron.core.bytes.Bytes;
 import io.isochron.core.disk.BlockRef;
-import io.isochron.core.packed.PackedVector;
-import io.isochron.core.packed.Scratch;
+import io.isochron.core.run.StepsAhead;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts sorted rows into chunks, and writes each column of each chunk as a block.
@@ -36,15 +33,19 @@ final class RunWriter {
   private static final int ENTRY_BYTES = 32;
 
   /** A chunk whose other columns are written. */
-  private record Unfinished(
-      int rows,
-      byte[] firstKey,
-      byte[] lastKey,
-      MinMax sysFrom,
-      MinMax sysTo,
-      List<ColumnEntry> columns,
-      byte[] keys,
-      MinMax keySpan) {}
+  private record Unfinished(ChunkPacker.Head head, List<ColumnEntry> columns) {}
+
+  /**
+   * A column as it is to be stored.
+   *
+   * @param expandedLength 0 unless it is compressed
+   * @param resisted whether it would not compress
+   */
+  private record Block(
+      int id, byte[] bytes, int length, int expandedLength, MinMax span, boolean resisted) {}
+
+  /** A chunk that another thread has packed. */
+  private record Packed(ChunkPacker.Head head, List<Block> blocks) {}
 
   /** Where blocks go. */
   interface Output {
@@ -53,14 +54,16 @@ final class RunWriter {
 
   private final Output output;
   private final Compression compression;
-  private final Scratch scratch = new Scratch();
-  private final ByteSink packed = new ByteSink();
+  private final ChunkPacker packer = new ChunkPacker();
+  private final @Nullable StepsAhead<Packed> ahead = StepsAhead.ifOffered();
+  private final ByteSink directory = new ByteSink();
   private final List<Unfinished> unfinished = new ArrayList<>();
   private long unfinishedBytes;
   private final List<ChunkSummary> chunks = new ArrayList<>();
   private final BitSet ids = new BitSet();
   private final Map<Integer, Integer> pausedUntilChunk = new HashMap<>();
-  private final PendingRows pending = new PendingRows(rows -> addChunk(Picked.all(rows)));
+  private final PendingRows pending =
+      new PendingRows(rows -> addChunk(Picked.all(rows)), ahead == null);
   private long firstDelta = Long.MAX_VALUE;
 
   RunWriter(Output output, Compression compression) {
@@ -68,7 +71,7 @@ final class RunWriter {
     this.compression = compression;
   }
 
-  /** Keeps nothing of the batch. */
+  /** Keeps nothing of the batch, unless {@link StepsAhead#areOffered}. */
   void add(Picked rows) {
     boolean fillsAChunk =
         rows.count() >= ROWS_WORTH_A_CHUNK
@@ -86,53 +89,57 @@ final class RunWriter {
 
   RunIndex finish() {
     pending.flush();
+    while (ahead != null && !ahead.isEmpty()) {
+      write(ahead.take());
+    }
     finishChunks();
     return new RunIndex(ids.stream().toArray(), firstDelta, List.copyOf(chunks));
   }
 
   /** Writes exactly these rows as one chunk. None may be pending. */
   void addChunk(Picked picked) {
-    Batch rows = picked.batch();
-    MinMax sysFrom = MinMax.EMPTY;
-    MinMax sysTo = new MinMax(ColumnIds.CURRENT, ColumnIds.CURRENT);
-    List<ColumnEntry> columns = new ArrayList<>();
-    byte[] packedKeys = Bytes.EMPTY;
-    MinMax keySpan = MinMax.EMPTY;
-    for (int id : rows.ids()) {
-      Vector column = rows.column(id);
-      packed.truncate(0);
-      Vector values = PackedVector.pack(column, picked.bits(), scratch, packed);
-      ByteSource written = new ByteSource(packed.array(), 0, packed.size());
-      PackedVector stored = PackedVector.wrap(written, picked.count(), ColumnIds.holdsBytes(id));
-      Vector extremes = stored.extremes();
-      MinMax span = MinMax.of(extremes != null ? extremes : values);
-      if (id == ColumnIds.SYS_FROM) {
-        sysFrom = stored.hasNulls() ? span.union(new MinMax(0, 0)) : span;
-      }
-      sysTo = id == ColumnIds.SYS_TO ? span : sysTo;
-      if (id == ColumnIds.SYS_FROM || id == Layout.OWN_DELTA) {
-        firstDelta = Math.min(firstDelta, span.min());
-      }
-      if (id == ColumnIds.KEY) {
-        packedKeys = packed.toArray();
-        keySpan = span;
-      } else if (!span.isEmpty()) {
-        columns.add(
-            write(id, packed.array(), packed.size(), span, chunks.size() + unfinished.size()));
-      }
+    int chunk = nextChunk();
+    if (ahead == null) {
+      List<ColumnEntry> columns = new ArrayList<>();
+      ChunkPacker.Columns each =
+          (id, bytes, length, span) ->
+              columns.add(write(block(id, bytes, length, span, isPaused(id, chunk)), chunk));
+      add(new Unfinished(packer.pack(picked, each), columns));
+      return;
     }
-    BytesVector keys = rows.keys();
-    unfinished.add(
-        new Unfinished(
-            picked.count(),
-            keys.get(picked.first()),
-            keys.get(picked.last()),
-            sysFrom,
-            sysTo,
-            columns,
-            packedKeys,
-            keySpan));
-    unfinishedBytes += packedKeys.length + (long) ENTRY_BYTES * columns.size();
+    BitSet paused = new BitSet();
+    for (int id : picked.batch().ids()) {
+      paused.set(id, isPaused(id, chunk));
+    }
+    ahead.add(picked.batch().byteSize(), () -> packApart(picked, paused));
+    while (ahead.isFull()) {
+      write(ahead.take());
+    }
+  }
+
+  /** Any thread may call it. */
+  private Packed packApart(Picked picked, BitSet paused) {
+    List<Block> blocks = new ArrayList<>();
+    ChunkPacker.Columns each =
+        (id, bytes, length, span) ->
+            blocks.add(block(id, Arrays.copyOf(bytes, length), length, span, paused.get(id)));
+    return new Packed(new ChunkPacker().pack(picked, each), blocks);
+  }
+
+  private void write(Packed chunk) {
+    List<ColumnEntry> columns = new ArrayList<>();
+    chunk.blocks.forEach(block -> columns.add(write(block, nextChunk())));
+    add(new Unfinished(chunk.head, columns));
+  }
+
+  private int nextChunk() {
+    return chunks.size() + unfinished.size();
+  }
+
+  private void add(Unfinished chunk) {
+    firstDelta = Math.min(firstDelta, chunk.head.firstDelta());
+    unfinished.add(chunk);
+    unfinishedBytes += chunk.head.keys().length + (long) ENTRY_BYTES * chunk.columns.size();
     if (unfinishedBytes >= KEY_GROUP_BYTES) {
       finishChunks();
     }
@@ -140,29 +147,39 @@ final class RunWriter {
 
   private void finishChunks() {
     for (Unfinished chunk : unfinished) {
-      chunk.columns.add(
-          write(ColumnIds.KEY, chunk.keys, chunk.keys.length, chunk.keySpan, chunks.size()));
+      ChunkPacker.Head head = chunk.head;
+      boolean isPaused = isPaused(ColumnIds.KEY, chunks.size());
+      Block keys = block(ColumnIds.KEY, head.keys(), head.keys().length, head.keySpan(), isPaused);
+      chunk.columns.add(write(keys, chunks.size()));
       chunk.columns.sort(Comparator.comparingInt(ColumnEntry::id));
-      packed.truncate(0);
-      chunk.columns.forEach(column -> column.write(packed));
-      BlockRef directory = output.append(packed.array(), 0, packed.size());
+      directory.truncate(0);
+      chunk.columns.forEach(column -> column.write(directory));
+      BlockRef listed = output.append(directory.array(), 0, directory.size());
       chunks.add(
           new ChunkSummary(
-              chunk.rows, chunk.firstKey, chunk.lastKey, chunk.sysFrom, chunk.sysTo, directory));
+              head.rows(), head.firstKey(), head.lastKey(), head.sysFrom(), head.sysTo(), listed));
     }
     unfinished.clear();
     unfinishedBytes = 0;
   }
 
-  private ColumnEntry write(int id, byte[] bytes, int length, MinMax span, int chunk) {
-    ids.set(id);
-    if (pausedUntilChunk.getOrDefault(id, 0) <= chunk) {
-      byte[] compressed = compression.compress(bytes, length);
-      if (compressed != null) {
-        return new ColumnEntry(id, output.append(compressed, 0, compressed.length), length, span);
-      }
-      pausedUntilChunk.put(id, chunk + 1 + COMPRESSION_PAUSE);
+  private boolean isPaused(int id, int chunk) {
+    return pausedUntilChunk.getOrDefault(id, 0) > chunk;
+  }
+
+  private Block block(int id, byte[] bytes, int length, MinMax span, boolean isPaused) {
+    byte[] compressed = isPaused ? null : compression.compress(bytes, length);
+    return compressed == null
+        ? new Block(id, bytes, length, 0, span, !isPaused)
+        : new Block(id, compressed, compressed.length, length, span, false);
+  }
+
+  private ColumnEntry write(Block block, int chunk) {
+    ids.set(block.id);
+    if (block.resisted) {
+      pausedUntilChunk.put(block.id, chunk + 1 + COMPRESSION_PAUSE);
     }
-    return new ColumnEntry(id, output.append(bytes, 0, length), 0, span);
+    BlockRef stored = output.append(block.bytes, 0, block.length);
+    return new ColumnEntry(block.id, stored, block.expandedLength, block.span);
   }
 }

@@ -75,7 +75,57 @@ final class MemoryCopy implements Copy {
     return copy;
   }
 
-  /** The same, but many rows are left for upkeep to read, and the runs answer until then. */
+  /** Fills memory while a snapshot is being written, which spares reading that back. */
+  static final class Restore implements RunCopy.Opener {
+    private final RunCopy runs;
+    private final Residents residents;
+    private final ResidentRows rows;
+    private final ResidentRows.NextRun run;
+    private long rowBytes;
+    private boolean isKept;
+
+    Restore(RunCopy runs, Residents residents) {
+      this.runs = runs;
+      this.residents = residents;
+      rows = residents.admit(runs);
+      run = rows.nextRun();
+    }
+
+    @Override
+    public void add(PackedRows more) {
+      // Only its whole size can say whether it is worth evicting another.
+      rowBytes += more.starts()[more.size()];
+      if (!rows.isEvicted() && !residents.hasRoomToSpare(rowBytes)) {
+        rows.evict();
+      }
+      run.add(more);
+    }
+
+    @Override
+    public Copy open() {
+      run.finish();
+      if (rows.isEvicted()) {
+        return MemoryCopy.open(runs, residents);
+      }
+      MemoryCopy copy = new MemoryCopy(runs, residents);
+      copy.resident = rows;
+      isKept = true;
+      residents.countCopies(1);
+      return copy;
+    }
+
+    @Override
+    public void close() {
+      run.close();
+      if (!isKept) {
+        rows.evict();
+      }
+    }
+  }
+
+  /**
+   * As {@link #open}, but many rows are left for upkeep to read, and the runs answer until then.
+   */
   static MemoryCopy openAtOnce(RunCopy runs, Residents residents) {
     if (runs.read(Runs::currentBytes) < LARGE_BYTES) {
       return open(runs, residents);

@@ -47,7 +47,7 @@ public final class MemoryEngine extends FolderEngine {
   @Override
   protected Copy restore(Disk folder, Snapshot snapshot, BatchCursor versions) {
     return RunCopy.restore(
-        folder, design, snapshot, versions, runs -> MemoryCopy.open(runs, residents));
+        folder, design, snapshot, versions, runs -> new MemoryCopy.Restore(runs, residents));
   }
 
   /** What its copies take of the budget for rows. */

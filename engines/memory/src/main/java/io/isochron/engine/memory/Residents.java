@@ -48,6 +48,11 @@ final class Residents {
         || largest().filter(it -> it.memoryBytes() > 2 * needed).isPresent();
   }
 
+  /** Whether rows of this size, which are in memory already, leave room for some deltas. */
+  boolean hasRoomToSpare(long rowBytes) {
+    return (ROOM_TO_RETURN - 1) * rowBytes <= memory.freeBytes() - memory.budget() / 16;
+  }
+
   boolean evictOneLargerThan(long bytes) {
     Optional<ResidentRows> victim = largest().filter(it -> it.memoryBytes() > bytes);
     victim.ifPresent(ResidentRows::evict);

@@ -9,13 +9,18 @@ import static io.isochron.testkit.engine.NumberedRows.upserts;
 import static io.isochron.testkit.engine.NumberedRows.writers;
 import static java.util.stream.LongStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.YieldPoint;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
 import io.isochron.engine.Scan;
+import io.isochron.engine.Snapshot;
 import io.isochron.testkit.engine.NumberedRows;
 import io.isochron.testkit.sim.SimDisk;
 import java.util.HashMap;
@@ -61,6 +66,47 @@ class MemoryEngineTest {
       settle(large);
       assertThat(large.looksUpInMemory(1)).isFalse();
       assertThat(large.looksUpInMemory(4)).isTrue();
+    }
+  }
+
+  private Copy restore(BatchCursor upserts) {
+    return engine.restore(
+        new CopyId(2, 0),
+        new Snapshot(1, 0, NumberedRows.SCHEMA),
+        upserts.map(
+            rows ->
+                rows.without(ColumnIds.OP)
+                    .with(ColumnIds.SYS_FROM, LongVector.filled(1, rows.rows()))
+                    .with(ColumnIds.SYS_TO, LongVector.filled(ColumnIds.CURRENT, rows.rows()))));
+  }
+
+  @Test
+  void aRestoreFillsMemoryWithoutReadingItsFileBack() {
+    long before = disk.bytesRead();
+    try (Copy restored = restore(upserts(range(0, 50_000)))) {
+      assertThat(restored.looksUpInMemory(1)).isTrue();
+      assertThat(writers(restored, 1, 0, 49_999, 50_000)).containsExactly(1L, 1L, 0L);
+      assertThat(disk.bytesRead() - before).isLessThan(100_000);
+    }
+  }
+
+  @Test
+  void aRestoreThatDoesNotFitOrFailsTakesNoMemoryFromOthers() {
+    apply(copy, upserts(range(0, 90_000)));
+    Engine.Memory before = engine.memory().orElseThrow();
+    BatchCursor breakingOff =
+        upserts(range(0, 10_000))
+            .beforeEnd(
+                () -> {
+                  throw SqlState.UNAVAILABLE.error("its source is gone");
+                });
+    assertThatThrownBy(() -> restore(breakingOff)).hasMessage("its source is gone");
+    assertThat(engine.memory()).contains(before);
+
+    try (Copy restored = restore(upserts(range(0, 90_000)))) {
+      assertThat(copy.looksUpInMemory(1)).isTrue();
+      assertThat(restored.looksUpInMemory(1)).isFalse();
+      assertThat(writers(restored, 1, 0, 89_999)).containsExactly(1L, 1L);
     }
   }
 

@@ -46,7 +46,11 @@ public final class RowEngine extends FolderEngine {
   @Override
   protected Copy restore(Disk folder, Snapshot snapshot, BatchCursor versions) {
     return RunCopy.restore(
-        folder, design, snapshot, versions, runs -> new IndexedCopy(runs, folder, indexMemory));
+        folder,
+        design,
+        snapshot,
+        versions,
+        runs -> () -> new IndexedCopy(runs, folder, indexMemory));
   }
 
   /** Offers this engine as {@code row}. */

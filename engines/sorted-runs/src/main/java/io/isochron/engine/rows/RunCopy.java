@@ -71,20 +71,41 @@ public final class RunCopy implements Copy {
     floor = files.committed().floor();
   }
 
+  /** An engine's part in a {@link #restore}. */
+  public interface Opener extends AutoCloseable {
+    /** Is shown the current rows as they are written. */
+    default void add(PackedRows rows) {}
+
+    /** Runs before the snapshot takes effect, and closes the runs if it fails. */
+    Copy open();
+
+    @Override
+    default void close() {}
+  }
+
   /**
    * Fills an empty folder with a snapshot.
    *
-   * @param opener runs before the snapshot takes effect, and closes the runs if it fails
+   * @param openers is given the runs while they are still empty
    */
   public static Copy restore(
       Disk folder,
       Design design,
       Snapshot snapshot,
       BatchCursor versions,
-      Function<RunCopy, Copy> opener) {
+      Function<RunCopy, Opener> openers) {
     RunCopy filled = new RunCopy(folder, design);
-    filled.fill(snapshot, versions);
-    Copy copy = opener.apply(filled);
+    filled.learnKey(snapshot.schema());
+    filled.applied = snapshot.delta();
+    filled.floor = snapshot.historyFloor();
+    Copy copy;
+    try (Opener opener = openers.apply(filled)) {
+      filled.tree.add(
+          filled.files.write(
+              (current, history) ->
+                  SnapshotPacking.pack(versions, current.andThen(opener::add), history)));
+      copy = opener.open();
+    }
     try {
       copy.checkpoint();
       return copy;
@@ -92,24 +113,6 @@ public final class RunCopy implements Copy {
       copy.close();
       throw e;
     }
-  }
-
-  private void fill(Snapshot snapshot, BatchCursor versions) {
-    files.learnKey(snapshot.schema());
-    RowPacker packer = new RowPacker();
-    tree.add(
-        files.write(
-            (current, history) ->
-                versions.forEach(
-                    batch -> {
-                      LongVector tos = batch.longs(ColumnIds.SYS_TO);
-                      packer.pack(
-                          batch.filter(row -> tos.get(row) == ColumnIds.CURRENT), 0, current);
-                      packer.pack(
-                          batch.filter(row -> tos.get(row) != ColumnIds.CURRENT), 0, history);
-                    })));
-    applied = snapshot.delta();
-    floor = snapshot.historyFloor();
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.isochron.core.disk.FileKind;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.StepsAhead;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
@@ -239,8 +240,14 @@ public final class Rebuilds {
 
   private Copy restore(CopyId id, Table table, Snapshot snapshot, Sources from) {
     BiFunction<BatchCursor, PeerVersions.Lane, Copy> restore =
-        (versions, lane) ->
-            scheduler.call(lane.pool(), () -> engine.restore(id, snapshot, versions));
+        (versions, lane) -> {
+          Supplier<Copy> build = () -> engine.restore(id, snapshot, versions);
+          return scheduler.call(
+              lane.pool(),
+              lane.pool() == Scheduler.Pool.WRITE
+                  ? () -> StepsAhead.offering(scheduler, build)
+                  : build);
+        };
     // An engine would take a column that is newer than the snapshot's schema for a dropped one.
     int[] known = table.withColumnsUpTo(snapshot.delta()).everyValueId();
     boolean isEmpty = snapshot.delta() == 0;

@@ -9,6 +9,9 @@ import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.StepsAhead;
+import io.isochron.core.run.SystemScheduler;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
@@ -21,10 +24,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One copy on a simulated disk, driven as a host would drive it, beside the model. */
 final class Trial implements AutoCloseable {
+  /** Its threads only compute, so a trial stays repeatable. */
+  private static final Scheduler HELPERS = new SystemScheduler(2, _ -> {});
+
+  private int restores;
   static final CopyId ID = new CopyId(7, 3);
   static final long AMPLE_MEMORY = 256 << 20;
 
@@ -168,7 +176,9 @@ final class Trial implements AutoCloseable {
     restoring = delta;
     highestFloor = Math.max(highestFloor, newFloor);
     Optional<Copy> earlier = Optional.ofNullable(copy);
-    copy = engine.restore(ID, new Snapshot(delta, newFloor, workload.schemaAt(delta)), versions);
+    Snapshot snapshot = new Snapshot(delta, newFloor, workload.schemaAt(delta));
+    Supplier<Copy> build = () -> engine.restore(ID, snapshot, versions);
+    copy = restores++ % 2 == 0 ? StepsAhead.offering(HELPERS, build) : build.get();
     assertThat(List.of(copy.applied(), copy.durable(), copy.historyFloor()))
         .as("a restored copy's applied delta, durable delta and floor")
         .containsExactly(delta, delta, newFloor);

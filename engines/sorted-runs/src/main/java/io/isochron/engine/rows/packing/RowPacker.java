@@ -62,6 +62,25 @@ public final class RowPacker {
     }
   }
 
+  /** As {@link #pack} for entries that have their SYS_FROM, but the groups may be kept. */
+  public List<PackedRows> packToKeep(Batch entries) {
+    List<PackedRows> groups = new ArrayList<>();
+    pack(
+        entries,
+        0,
+        rows -> {
+          groups.add(
+              new PackedRows(
+                  rows.frame(),
+                  rows.data(),
+                  rows.starts().clone(),
+                  rows.keys(),
+                  rows.hashes().clone()));
+          data = Bytes.EMPTY;
+        });
+    return groups;
+  }
+
   /** A column takes a word a row at most, and if it is dense a third of the rows have it. */
   private static boolean fitsOneGroup(Batch entries) {
     long bytes = entries.byteSize() + (long) Long.BYTES * entries.rows() * entries.ids().length;
