@@ -8,6 +8,7 @@ import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.coordinator.capacity.Sizes;
 import io.isochron.coordinator.history.Policies;
 import io.isochron.coordinator.read.Scrub;
+import io.isochron.core.run.Futures;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import io.isochron.nodeapi.HealthCalls;
@@ -35,6 +36,9 @@ public final class Supervisor {
   private static final Duration TICK = Watch.TICK;
 
   private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** A machine's nodes fail together, and their healing waits for the last mark. */
+  private static final int MARKS_AT_ONCE = 16;
 
   private Supervisor() {}
 
@@ -105,7 +109,7 @@ public final class Supervisor {
         TICK.dividedBy(2),
         () -> {
           if (isLeader.getAsBoolean()) {
-            health.marks(catalog.state()).forEach(submit);
+            Futures.inParallel(scheduler, health.marks(catalog.state()), MARKS_AT_ONCE, submit);
             takeBacks(catalog.state()).forEach(submit);
             scrub.resumeFences();
           }
