@@ -126,6 +126,18 @@ class NewerByTest extends GatewayTest {
   }
 
   @Test
+  void soAreThoseOfTheLongestKeysAndOfKeysThatBeginAlike() throws SQLException {
+    one.run("CREATE TABLE #k (k TEXT PRIMARY KEY, at TEXT) WITH (newer_by = 'at', shards = 1)");
+    String rows =
+        "UPSERT INTO #k SELECT repeat('k', length), at FROM (VALUES (0), (1), (2), (4094)) k (length), ";
+    String write = one.run("BEGIN; SELECT write_id()");
+    part(write, 0).run(rows + "(VALUES ('m')) v (at)");
+    part(write, 1).run(rows + "(VALUES ('a'), ('b'), ('x'), ('y')) v (at) ORDER BY at");
+    assertThat(one.warning("COMMIT")).startsWith("8 upserts are left out");
+    assertThat(two.run("SELECT count(*), min(at) FROM #k")).isEqualTo("4,y");
+  }
+
+  @Test
   void theOptionFollowsItsColumn() throws SQLException {
     one.run(
         "ALTER TABLE # RENAME n TO version; ALTER TABLE # ALTER version TYPE NUMERIC; ALTER TABLE # SET (shards = 2)");
