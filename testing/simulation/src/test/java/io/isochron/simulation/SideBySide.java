@@ -1,5 +1,6 @@
 package io.isochron.simulation;
 
+import static java.time.temporal.ChronoUnit.MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
@@ -14,20 +15,20 @@ import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.machine.Result;
 import io.isochron.catalog.machine.Step;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Edits;
+import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
-import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
-import io.isochron.catalog.state.TableOptions;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Holds each change that a leader decides against what its logged result makes of the state, and
  * against what the frozen rules make of the request. A rule that is changed on purpose must be
- * excused here.
+ * excused, by as little as can be, in {@link CommonGround}.
  */
 final class SideBySide {
   private static final StateDigest FORMAT_4 = new StateDigest(4);
@@ -41,66 +42,79 @@ final class SideBySide {
       return;
     }
     Result logged = (Result) Entry.decode(decision.entry().encode()).request();
-    requireSame(
-        new StateDigest(Format.CURRENT),
-        effectOf(logged.effectOn(before).step()),
-        effectOf(decided),
-        "its result");
+    Object replayed = effectOf(logged.effectOn(before).step());
+    StateDigest current = new StateDigest(Format.CURRENT);
+    if (current.of(replayed) != current.of(effectOf(decided))) {
+      assertThat(replayed).as("its result").isEqualTo(effectOf(decided));
+    }
 
-    Step frozen = Rules.apply(before, decided.state().index(), decision.asked(), Labels.NONE);
+    Step frozen = frozen(before, decision.asked(), decided);
     if (!isUnknownTo(frozen)
-        && !hasOptions(decided.state())
-        && !hasOptions(before)
-        && !hasNewWords(before, decision.asked().request())) {
-      if (dropsRecorded(decided) > dropsRecorded(frozen)) {
-        requireSame(FORMAT_4, unrecorded(frozen), unrecorded(decided), "the frozen rules");
-      } else if (placesOtherwise(frozen.state(), decided.state(), before)) {
-        requireSame(FORMAT_4, unplaced(frozen), unplaced(decided), "the frozen rules");
-      } else {
-        requireSame(FORMAT_4, effectOf(frozen), effectOf(decided), "the frozen rules");
-      }
+        && !hasNewWords(before, decision.asked().request())
+        && FORMAT_4.of(effectOf(frozen)) != FORMAT_4.of(effectOf(decided))) {
+      CommonGround common = new CommonGround(before, decision.asked().request(), frozen, decided);
+      assertThat(common.of(effectOf(frozen)))
+          .as("the frozen rules")
+          .isEqualTo(common.of(effectOf(decided)));
     }
   }
 
+  private static Step frozen(CatalogState before, Entry asked, Step decided) {
+    return asked.request() instanceof Request.Submit submit
+            && submit.command() instanceof Command.CommitEach(var commits)
+            && !decided.deltas().isEmpty()
+        ? oneByOne(before, asked, commits, decided)
+        : Rules.apply(before, decided.state().index(), asked, Labels.NONE);
+  }
+
+  /** The frozen rules know no groups, so each commit that a group saved runs alone. */
+  private static Step oneByOne(
+      CatalogState before, Entry asked, List<Command> commits, Step decided) {
+    long index = decided.state().index();
+    // The entry takes a stamp of its own, and its first delta the next.
+    Instant stamp = Collections.max(List.of(asked.time(), before.stampedAt().plus(1, MICROS)));
+    CatalogState state = before;
+    List<DeltaRecord> deltas = new ArrayList<>();
+    List<EventRecord> events = new ArrayList<>();
+    for (int nth = 0; nth < commits.size(); nth++) {
+      if ((decided.outcome().answer() >>> nth & 1) != 0) {
+        Entry alone = alone(asked, commits.get(nth), stamp.plus(1, MICROS));
+        Step step = Rules.apply(state, index, alone, Labels.NONE);
+        assertThat(step.outcome().refusal()).as("a saved commit, under the frozen rules").isNull();
+        state = step.state();
+        deltas.addAll(step.deltas());
+        events.addAll(step.events());
+      }
+    }
+    return new Step(state, decided.outcome(), deltas, events);
+  }
+
+  private static Entry alone(Entry group, Command commit, Instant time) {
+    Request.Submit all = (Request.Submit) group.request();
+    Request one = new Request.Submit(all.boot(), all.sequence(), all.settled(), commit);
+    return new Entry(
+        time, one, group.audited(), group.term(), group.format(), group.clocks(), group.zone());
+  }
+
   /**
-   * The frozen rules have no event for a failed login, no seals, no count of late rows, and another
-   * event for a change of shards.
+   * The frozen rules have no event for a failed login, and another for a change of shards. Their
+   * RESET ALL would take a role's limits too.
    */
   private static boolean hasNewWords(CatalogState before, Request request) {
     return request instanceof Request.Submit submit
         && switch (submit.command()) {
-          case Command.Commit commit -> commit.leftOut() > 0;
-          case Command.CommitRows commit -> commit.leftOut() > 0;
-          case Command.IfUnchanged it ->
-              (it.commit() instanceof Command.CommitRows rows && rows.leftOut() > 0)
-                  || (it.commit() instanceof Command.Commit commit && commit.leftOut() > 0);
           case Command.Tick tick -> !tick.failedLogins().isEmpty();
-          case Command.SetPolicies set -> set.readLease() != null || set.expectEvery() != null;
           case Command.Define define ->
               define.parts().stream()
-                  .anyMatch(it -> changesShards(before, it.command()) || isNew(it));
-          case Command.As as -> isNew(as);
-          case Command.Together together -> together.parts().stream().anyMatch(SideBySide::isNew);
+                  .anyMatch(it -> changesShards(before, it.command()) || resetsAll(it));
+          case Command.As as -> resetsAll(as);
           default -> false;
         };
   }
 
-  /** The frozen rules neither set nor keep these. */
-  private static boolean hasOptions(CatalogState state) {
-    return Stream.concat(
-            state.tables().values().stream().map(Table::options),
-            state.writes().values().stream()
-                .flatMap(write -> Stream.ofNullable(write.branch()))
-                .flatMap(branch -> branch.edits().tables().values().stream())
-                .map(Edits.TableEdit::options))
-        .anyMatch(options -> !options.equals(TableOptions.NONE));
-  }
-
-  /** A seal; or a RESET ALL, which under the frozen rules would take a role's limits too. */
-  private static boolean isNew(Command.As as) {
-    return (as.command() instanceof Command.CreateTag tag && tag.seal() != null)
-        || (as.command() instanceof Command.ChangeProfile it
-            && it.change().equals(new ProfileChange.SetDefaultSetting(null, null)));
+  private static boolean resetsAll(Command.As as) {
+    return as.command() instanceof Command.ChangeProfile it
+        && it.change().equals(new ProfileChange.SetDefaultSetting(null, null));
   }
 
   private static boolean changesShards(CatalogState before, Command command) {
@@ -114,53 +128,6 @@ final class SideBySide {
   private static boolean isUnknownTo(Step frozen) {
     return frozen.outcome().refusal() != null
         && frozen.outcome().refusal().state() == SqlState.NOT_SUPPORTED;
-  }
-
-  /** Whether a definition has chosen other holders: new tables' partners are now mixed. */
-  private static boolean placesOtherwise(
-      CatalogState frozen, CatalogState decided, CatalogState before) {
-    return !copies(decided).equals(copies(before)) && !holders(frozen).equals(holders(decided));
-  }
-
-  private static List<List<String>> holders(CatalogState state) {
-    return tables(state).flatMap(it -> it.shards().stream()).map(Shard::holders).toList();
-  }
-
-  private static List<Object> copies(CatalogState state) {
-    return tables(state).<Object>map(it -> List.of(it.id(), it.copies())).toList();
-  }
-
-  private static Stream<Table> tables(CatalogState state) {
-    return Stream.concat(
-        state.tables().values().stream(),
-        state.writes().values().stream()
-            .flatMap(it -> Stream.ofNullable(it.branch()))
-            .flatMap(it -> it.created().values().stream()));
-  }
-
-  /** The frozen rules have no event for a foreign key or a default that goes by cascade. */
-  private static long dropsRecorded(Step step) {
-    return Stream.concat(
-            step.events().stream().map(EventRecord::action),
-            step.state().writes().values().stream()
-                .flatMap(it -> it.definitions().events().stream()))
-        .filter(it -> it.detail().matches("drop (constraint|the default of) .*"))
-        .count();
-  }
-
-  private static Object unrecorded(Step step) {
-    List<Table> tables = tables(step.state()).map(it -> it.withShards(List.of())).toList();
-    return List.of(tables, step.deltas(), step.outcome().answer());
-  }
-
-  private static Object unplaced(Step step) {
-    return List.of(unrecorded(step), step.events());
-  }
-
-  private static void requireSame(StateDigest digest, Object other, Object decided, String what) {
-    if (digest.of(other) != digest.of(decided)) {
-      assertThat(other).as(what).isEqualTo(decided);
-    }
   }
 
   private static Object effectOf(Step step) {
