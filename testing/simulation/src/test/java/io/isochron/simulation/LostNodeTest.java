@@ -29,6 +29,11 @@ class LostNodeTest {
   private static final List<String> KEYS = Scene.keys(1000);
   private static final SupervisorSettings USUAL = SupervisorSettings.STANDARD;
 
+  /** A wait for a delta ends once the new copy has it, and the old one is struck off after that. */
+  private static final Duration HANDOVER = Duration.ofSeconds(2);
+
+  private static final Duration OTHERS_REPLACED = Duration.ofSeconds(13);
+
   /** Shard 0 has a megabyte, and its stage has been released. */
   private static void play(
       List<String> engines, SupervisorSettings settings, Consumer<Scene> test) {
@@ -57,8 +62,8 @@ class LostNodeTest {
           assertThat(scene.versions("column", true))
               .hasSize(1001)
               .contains(KEYS.getFirst() + "@" + delta);
-          assertStruckOffOnceReplaced(scene, lost, 1);
-          assertStruckOffOnceReplaced(scene, lost, scene.table().shardCount());
+          assertStruckOffOnceReplaced(scene, lost, 1, HANDOVER);
+          assertStruckOffOnceReplaced(scene, lost, scene.table().shardCount(), OTHERS_REPLACED);
         });
   }
 
@@ -150,7 +155,7 @@ class LostNodeTest {
 
           scene.add("memory", 3);
           scene.awaitApplied();
-          assertStruckOffOnceReplaced(scene, lost, 1);
+          assertStruckOffOnceReplaced(scene, lost, 1, HANDOVER);
           assertThat(holders(scene)).contains("memory-3").doesNotContain(lost);
         });
   }
@@ -169,7 +174,7 @@ class LostNodeTest {
 
           scene.node(other(lost)).disk.capacity(2_000_000);
           scene.awaitApplied();
-          assertStruckOffOnceReplaced(scene, lost, 1);
+          assertStruckOffOnceReplaced(scene, lost, 1, HANDOVER);
           assertThat(holders(scene)).contains(other(lost)).doesNotContain(lost);
         });
   }
@@ -227,7 +232,8 @@ class LostNodeTest {
   }
 
   /** Once some shards' new copies are built, the old ones are gone at the very next look. */
-  private static void assertStruckOffOnceReplaced(Scene scene, String lost, int shards) {
+  private static void assertStruckOffOnceReplaced(Scene scene, String lost, int shards, Duration within) {
+    long began = scene.clock.nanoTime();
     Supplier<List<Shard>> watched = () -> scene.table().shards().subList(0, shards);
     Predicate<Shard> isGone = it -> !it.holders().contains(lost);
     Predicate<Shard> isReplaced =
@@ -235,6 +241,7 @@ class LostNodeTest {
     scene.await(() -> watched.get().stream().allMatch(isGone.or(isReplaced)));
     scene.clock.sleep(Scene.LOOK);
     assertThat(watched.get()).allMatch(isGone);
+    assertThat(Duration.ofNanos(scene.clock.nanoTime() - began)).isLessThanOrEqualTo(within);
   }
 
   private static Resilience.Verdict verdict(Scene scene, String name) {
