@@ -105,7 +105,7 @@ The leader sent 2,260 bytes for each commit before, and 2,760 now.
 
 ## Checks
 
-- The simulation holds each decision against its logged result, and against the frozen rules (`SideBySide`). Every test of the rules has a follower that gets only results.
+- The simulation holds each decision against its logged result, and against the frozen rules (`SideBySide`; [what it excuses](steady-suite.md#what-the-frozen-rules-excuse)). Every test of the rules has a follower that gets only results.
 - A rolling upgrade of 13 nodes from 878c1505 under writes, then the rise of the version and two kills of the leader: all 5,139 acknowledged rows were in each engine,
   a contended counter equalled its 1,636 acknowledged updates, and the only errors were the gateways' 57P01.
 

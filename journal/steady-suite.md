@@ -43,3 +43,46 @@ SELECT a FROM (SELECT b AS k, b AS a FROM r) t GROUP BY k, ROLLUP (a) HAVING (k 
 ```
 
 For one row of 0, 15.18 gives one row, and 18.6 two. Isochron gave that second row too. The generator can still make such a query, so the test can fail again wherever it finds version 15.
+
+## Making it shorter
+
+The suite took 36 minutes on 32 quiet cores. The causes were found from its structure and from single classes, on a machine with a load average of 80 to 330.
+So the figures are CPU-seconds of single runs, and no change was timed by itself in a whole run.
+
+| Cause | Evidence | What was done |
+| --- | --- | --- |
+| Maven tests a module only after checking and testing all that it depends on, so no cluster started until nearly all else had ended | The checks alone take 1,114 s | Four builds side by side, each in its own folder (`testing/suite.sh`). The three more compilations cost about 300 s |
+| The simulation's 65 classes shared one JVM | They take about 1,900 s, without the 200 seeds and the planted bugs | Five JVMs. Two mostly wait for seeds in the idle class, so the planted bugs have a class of their own |
+| One class had nine fault cases, and two others eight and nine | A short case takes 349 s and 3.7 GB | Twelve classes in place of seven, on four JVMs in place of three. No case has changed |
+| A long class could start last | `BackupTest` takes 583 s and 8 GB, `WritesTest` 107 s and 3.4 GB | The slowest start first, and six system tests run at once in place of four. The order of the real-process classes is a guess |
+| Each session class compiled its code with the optimizing compiler, and then ended | Five classes: 216 s, and 124 s without it | That compiler is off there. The fault test's nodes keep it |
+
+Each fault case kept its range of ports until its JVM ended. With more clusters at once, the 46 ranges could have run out, so a case now gives its range back.
+
+What gained nothing, or was left:
+
+- Smaller heaps for test nodes. `WritesTest` took 107 s as it is, 104 s with `-Xms64m`, and 111 s with a soft limit of 192 MB and one compiler thread. Its memory did not fall.
+- Sharing clusters or session JVMs among classes. One class's leftovers would fail another, in an order that varies.
+- The wait of 100 s in `LoadProgressTest`. It uses no core, and no cluster test waits for it now.
+- An archive of the nodes' classes. It needs a class path that begins with jars, and the tests' begins with folders.
+
+`PinnedRecordsTest` failed in the first trial, because ArchUnit knows test classes by the folder `target/test-classes`. Each build's folder now ends in `target`.
+
+## What the frozen rules excuse
+
+`SideBySide` had come to skip every request while any table had an option, every sealing, every commit with late rows and every group of commits.
+For a new table it compared neither the shards nor most of the state. A model that wrote none of that narrowed it to single fields (`CommonGround`).
+
+| Request | Not compared |
+| --- | --- |
+| A new table | Which shard has which holder. Each node's number of copies in each place is compared |
+| A table's option | The event's detail, that table's uncommitted edit, and the size of its branch |
+| A sealed tag | The words about the seal, and the size of its branch |
+| Late rows | Nothing: the row count must differ by exactly the rows left out |
+| A group of commits | The count of its stage. The saved commits are replayed one by one |
+| A drop by `CASCADE` | The new events, the numbers of the others, and the size of its branch |
+| Failed logins, a change of shards, `RESET ALL`, and commands that format 4 lacks | Everything |
+
+With `Partners` made to drop half of each trade, `CutLinkTest` and `FailedLoginsTest` passed before, and one of them now fails.
+
+The same review found that `LostNodeTest` had lost its bounds of 2 s and 15 s on a replacement. They are back, beside the newer check.

@@ -45,7 +45,7 @@ run_parts() {
   for module in simulation system-tests torture; do put_slowest_first $module; done
   # Two builds that resume downloads would share a partial file.
   set -- -Daether.connector.resumeDownloads=false \
-    -Dfault-tests.jvms=4 -Dsystem-tests.jvms=6 -Dsimulation-tests.jvms=3 -Dsession-tests.jvms=4 -Dquery-tests.jvms=2 "$@"
+    -Dfault-tests.jvms=4 -Dsystem-tests.jvms=6 -Dsimulation-tests.jvms=5 -Dsession-tests.jvms=4 -Dquery-tests.jvms=2 "$@"
   # As a pipeline, they all get a Ctrl-C, and any that fails gives the status.
   {
     verify checks -T3 -DskipTests "$@" >&3 |

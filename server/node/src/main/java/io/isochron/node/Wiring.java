@@ -80,8 +80,9 @@ public final class Wiring {
 
   /**
    * Has a gateway add and give up loops, and poll, at random, which it otherwise does only on a
-   * machine of its own and under load. That is only slower. The fault test sets it; see
-   * journal/votes-with-lookups.md.
+   * machine of its own and under load. It is off since that is only slower. Set it to test those
+   * paths on one machine, as the fault test does; see journal/votes-with-lookups.md and
+   * journal/cores-of-their-own.md.
    */
   private static final boolean RESTLESS_LOOPS = Boolean.getBoolean("isochron.restlessLoops");
 

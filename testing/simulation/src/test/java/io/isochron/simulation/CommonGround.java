@@ -174,8 +174,7 @@ final class CommonGround {
   }
 
   private boolean hasNewFields(Edits edits) {
-    return
- edits.tags().values().stream().anyMatch(it -> it.seal() != null)
+    return edits.tags().values().stream().anyMatch(it -> it.seal() != null)
         || edits.tables().keySet().stream().anyMatch(this::getsOtherOptions)
         || edits.tables().values().stream().anyMatch(it -> !it.options().equals(TableOptions.NONE));
   }

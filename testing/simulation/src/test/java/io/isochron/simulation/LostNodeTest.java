@@ -232,7 +232,8 @@ class LostNodeTest {
   }
 
   /** Once some shards' new copies are built, the old ones are gone at the very next look. */
-  private static void assertStruckOffOnceReplaced(Scene scene, String lost, int shards, Duration within) {
+  private static void assertStruckOffOnceReplaced(
+      Scene scene, String lost, int shards, Duration within) {
     long began = scene.clock.nanoTime();
     Supplier<List<Shard>> watched = () -> scene.table().shards().subList(0, shards);
     Predicate<Shard> isGone = it -> !it.holders().contains(lost);
