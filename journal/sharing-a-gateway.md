@@ -41,3 +41,11 @@ The turns and the threads were changed together, and were not measured apart.
   A silent gateway counts as empty: refusing would turn its failure into an outage for every limited user.
 - **A report's place belongs to its statement,** not to a query. A statement can run several at once, and would wait for itself. The place lasts while the statement does, so nothing has to give it back.
 - **Storage.** The limits lie among a user's settings, under names that no setting can have. A new component would have changed the bytes of every user in catalogs that are already at format 5.
+
+## A place that its statement does not use
+
+At first a place lasted as long as its statement. With `reports = 1` that gave two waits without end: a report waited for an advisory lock whose holder then ran a report,
+and a client left one `COPY` unread while it ran a second report. Now a claim (`ReportClaim`) lapses after 0.2 s in either wait, as a turn does, and the statement queues again before it goes on.
+One that waits for a lock also gives up its turn. Otherwise it would queue for a place while the place's new owner queued for its turn.
+
+Bursts of logins needed no change: 40 at once over two gateways on one host filled a limit of 10 exactly, three times in three.

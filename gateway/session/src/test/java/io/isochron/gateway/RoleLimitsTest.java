@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyOut;
 
 final class RoleLimitsTest extends WithUsers {
   private static final String ENDLESS_ROWS = "SELECT i FROM generate_series(1, 1000000000000) i";
@@ -181,6 +182,34 @@ final class RoleLimitsTest extends WithUsers {
         "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = '#_ann' AND query LIKE '%1000000000000%'");
     assertThat(first.join()).hasMessageContaining("user request");
     assertThat(second.join()).isNull();
+  }
+
+  @Test
+  void aReportThatWaitsForALockLetsItsHolderReport() throws SQLException, InterruptedException {
+    one.run("ALTER ROLE #_ann LIMIT (reports = 1); ALTER ROLE #_ann SET statement_timeout = '30s'");
+    Sql holder = logIn(0, "ann", PASSWORD);
+    long key = table.hashCode();
+    holder.run("SELECT pg_advisory_lock(%d)".formatted(key));
+    CompletableFuture<Throwable> waiting =
+        begin(ann, "SELECT pg_advisory_lock(%d + 0 * (%s))".formatted(key, REPORT));
+    awaitSessions("ann", "wait_event = 'advisory'");
+    assertThat(holder.run(REPORT)).isEqualTo("399999");
+    holder.run("SELECT pg_advisory_unlock_all()");
+    assertThat(waiting.join()).isNull();
+  }
+
+  @Test
+  void aReportThatNobodyReadsLetsTheNextOneRun() throws SQLException {
+    one.run("ALTER ROLE #_ann LIMIT (reports = 1); ALTER ROLE #_ann SET statement_timeout = '30s'");
+    CopyOut unread =
+        ann.copies().copyOut("COPY (SELECT i, repeat('x', 100) FROM " + SORTED + ") TO STDOUT");
+    assertThat(unread.readFromCopy()).isNotNull();
+    assertThat(logIn(0, "ann", PASSWORD).run(REPORT)).isEqualTo("399999");
+    int rows = 1;
+    while (unread.readFromCopy() != null) {
+      rows++;
+    }
+    assertThat(rows).isEqualTo(399999);
   }
 
   private static CompletableFuture<Throwable> begin(Sql user, String sql) {

@@ -97,7 +97,7 @@ public final class SessionLocks {
       throw e;
     }
     try {
-      awaitGrant(id);
+      session.limits().awaitLock(() -> awaitGrant(id));
       return OptionalLong.of(id);
     } catch (RuntimeException e) {
       gateway().release(List.of(id));

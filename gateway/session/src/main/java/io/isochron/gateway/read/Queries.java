@@ -351,7 +351,7 @@ public final class Queries {
     try {
       Run run = run(session.settings(), own);
       var _ = run.expect(plan.query().sequenceCalls());
-      rows = session.limits().timed(run.start(plan));
+      rows = session.limits().limited(run.start(plan));
     } catch (RuntimeException e) {
       own.close();
       history.close();

@@ -25,8 +25,10 @@ public final class SessionLimits implements ReportUser {
   private volatile @Nullable Known known;
   private volatile @Nullable Carried carried;
 
-  /** The last statement that was allowed to be a report. */
-  private volatile @Nullable Cancellation allowed;
+  /** That of the last statement that was allowed to be a report. */
+  private volatile @Nullable ReportClaim allowed;
+
+  private volatile boolean waitsForLock;
 
   /** Held while that is asked for, since a statement can run several queries at once. */
   private final ReentrantLock asking = new ReentrantLock();
@@ -67,20 +69,46 @@ public final class SessionLimits implements ReportUser {
     Cancellation statement = session.cancellation();
     asking.lock();
     try {
-      if (!statement.equals(allowed)) {
+      ReportClaim last = allowed;
+      if (last == null || !last.resume()) {
+        ReportClaim claim =
+            new ReportClaim(statement, session.watchdog(), session.cluster().scheduler());
         session
             .cluster()
             .connections()
             .headcount()
-            .awaitReport(
-                this,
-                () -> limits().reports,
-                () -> statement.equals(session.watchdog().running()),
-                statement);
-        allowed = statement;
+            .awaitReport(this, () -> limits().reports, claim::lasts, statement);
+        allowed = claim;
       }
     } finally {
       asking.unlock();
+    }
+  }
+
+  /** Waits for a lock, whose holder may need this statement's place or turn before it lets go. */
+  public void awaitLock(Runnable wait) {
+    ReportClaim claim = allowed;
+    waitsForLock = true;
+    try {
+      rest();
+      wait.run();
+      if (claim != null && claim.isOfRunningStatement()) {
+        awaitAllowance();
+      }
+    } finally {
+      waitsForLock = false;
+    }
+  }
+
+  @Override
+  public boolean waitsForLock() {
+    return waitsForLock;
+  }
+
+  private void rest() {
+    ReportClaim claim = allowed;
+    if (claim != null) {
+      claim.rest();
     }
   }
 
@@ -115,34 +143,44 @@ public final class SessionLimits implements ReportUser {
     }
   }
 
-  /** The same rows, all of whose fetches together have the time of one statement. */
-  public RowCursor timed(RowCursor rows) {
-    RowCursor timed =
-        new RowCursor() {
-          private long nanos;
-          private @Nullable Cancellation fetch;
-
-          @Override
-          public @Nullable Rows next() {
-            Integer millis = limits().millis;
-            if (millis == null) {
-              return rows.next();
-            }
-            if (isOver(nanos, millis)) {
-              throw overrun(millis);
-            }
-            Cancellation statement = session.cancellation();
-            if (!statement.equals(fetch)) {
-              fetch = statement;
-              carried = new Carried(statement, nanos);
-            }
-            long began = now();
-            Rows batch = rows.next();
-            nanos += now() - began;
-            return batch;
-          }
+  /** The same rows, held to the limits. The statement rests while their reader has a batch. */
+  public RowCursor limited(RowCursor rows) {
+    RowCursor timed = timed(rows);
+    RowCursor resting =
+        () -> {
+          Rows batch = timed.next();
+          rest();
+          return batch;
         };
-    return timed.onClose(rows::close);
+    return resting.onClose(rows::close);
+  }
+
+  /** All their fetches together have the time of one statement. */
+  private RowCursor timed(RowCursor rows) {
+    return new RowCursor() {
+      private long nanos;
+      private @Nullable Cancellation fetch;
+
+      @Override
+      public @Nullable Rows next() {
+        Integer millis = limits().millis;
+        if (millis == null) {
+          return rows.next();
+        }
+        if (isOver(nanos, millis)) {
+          throw overrun(millis);
+        }
+        Cancellation statement = session.cancellation();
+        if (!statement.equals(fetch)) {
+          fetch = statement;
+          carried = new Carried(statement, nanos);
+        }
+        long began = now();
+        Rows batch = rows.next();
+        nanos += now() - began;
+        return batch;
+      }
+    };
   }
 
   private long now() {

@@ -242,7 +242,7 @@ public final class ReportPool {
         // Each wait hangs a callback on the future, so a long one checks less often.
         while (!scheduler.awaitDone(turn, CHECK_EVERY.multipliedBy(5))) {
           check.run();
-          turns.dismiss(Lease::isLongIdle);
+          turns.dismiss(it -> it.isLongIdle() || it.user.waitsForLock());
         }
       } catch (RuntimeException e) {
         turns.leave(this);

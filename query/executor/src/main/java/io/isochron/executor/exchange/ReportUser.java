@@ -10,6 +10,11 @@ public interface ReportUser {
   /** Waits until the user's own limit lets the running statement be a report. */
   default void awaitAllowance() {}
 
+  /** Whether the running statement waits for a lock, and so must not keep a turn from others. */
+  default boolean waitsForLock() {
+    return false;
+  }
+
   /** One of the user's queries begins or ceases to wait in line. */
   default void setWaiting(boolean waiting) {}
 }
