@@ -176,6 +176,8 @@ class ImportTest extends OnCluster {
         "CREATE USER clerk PASSWORD '" + password + "'",
         "CREATE TABLE guarded.hidden AS SELECT 1 AS id",
         "CREATE TABLE guarded.reserved (sys_op int)",
+        "CREATE TABLE guarded.isochron_import (id int)",
+        "CREATE TABLE guarded.bare ()",
         "CREATE TABLE guarded.wide AS SELECT "
             + IntStream.range(0, 1500)
                 .mapToObj(i -> i + " AS c" + i)
@@ -191,6 +193,8 @@ class ImportTest extends OnCluster {
             "refused: table guarded.closed: this user may not read",
             "refused: sequence guarded.closed_id_seq",
             "refused: table guarded.reserved",
+            "refused: guarded.isochron_import: an import needs that name",
+            "refused: table guarded.bare: it has no columns",
             "refused: schema \"none\"",
             "refused: --exclude typo");
     assertThat(Run.of(command("clerk:wrong-word", "guarded")).failed())
@@ -201,6 +205,7 @@ class ImportTest extends OnCluster {
         .doesNotContain("wrong");
     assertThat(first.number("SELECT read_delta()")).isEqualTo(before);
 
+    source.run("DROP TABLE guarded.isochron_import, guarded.bare");
     String[] without = {"--exclude=hidden", "--exclude=guarded.closed", "--exclude=reserved"};
     assertThat(Run.of(command("clerk", "guarded", without)).succeeded()).contains("1 tables");
     assertEqualToSource("SELECT * FROM guarded.wide");
@@ -211,15 +216,15 @@ class ImportTest extends OnCluster {
     source.run(
         "CREATE SCHEMA misfit",
         "CREATE TABLE misfit.fine AS SELECT generate_series(1, 1000) AS id",
-        "CREATE TABLE misfit.bad (n numeric(5,2), d date, a int[], ok numeric)",
-        "INSERT INTO misfit.bad VALUES ('NaN', 'infinity', '[0:1]={1,2}', 1)");
+        "CREATE TABLE misfit.bad (n numeric(5,2), d date, a int[], ok numeric, t timestamp[])",
+        "INSERT INTO misfit.bad VALUES ('NaN', 'infinity', '[0:1]={1,2}', 1, '{294247-01-01}')");
     assertThat(run("misfit", "--plan").failed())
-        .contains("misfit.bad.\"n\"", "misfit.bad.\"d\"", "misfit.bad.\"a\"")
+        .contains("misfit.bad.\"n\"", "misfit.bad.\"d\"", "misfit.bad.\"a\"", "misfit.bad.\"t\"")
         .doesNotContain("\"ok\"");
     assertThat(run("misfit", "--streams=1").failed()).contains("table misfit.bad", "NaN");
     assertThat(first.rows("SELECT * FROM misfit.bad")).isEmpty();
 
-    source.run("ALTER TABLE misfit.bad ALTER n TYPE float8, DROP d, DROP a");
+    source.run("ALTER TABLE misfit.bad ALTER n TYPE float8, DROP d, DROP a, DROP t");
     first.run("UPDATE misfit.fine SET id = -1 WHERE id = 1");
     assertThat(run("misfit").failed()).contains("misfit.fine has rows that are not as the import");
     assertThat(first.number("SELECT min(id) FROM misfit.fine")).isEqualTo(-1);
@@ -286,6 +291,56 @@ class ImportTest extends OnCluster {
           .containsExactly("500000,500000");
       assertThat(client.rows("SELECT id FROM busy.small")).containsExactly("1");
     }
+  }
+
+  @Test
+  void aPartitionThatIsBeingDetachedIsCopiedOnceAndSharedSequencesAreKept() throws Exception {
+    source.run(
+        "CREATE SCHEMA parted",
+        "CREATE TABLE parted.old (id serial)",
+        "CREATE TABLE parted.gone (id serial, own serial)",
+        "CREATE TABLE parted.whole (LIKE parted.old INCLUDING DEFAULTS) PARTITION BY LIST (id)",
+        "ALTER TABLE parted.whole ATTACH PARTITION parted.old DEFAULT",
+        "CREATE TABLE parted.leaving PARTITION OF parted.whole FOR VALUES IN (-1)",
+        "CREATE TABLE parted.sharing (id int DEFAULT nextval('parted.gone_id_seq'))",
+        "INSERT INTO parted.whole VALUES (DEFAULT), (-1)",
+        // What a DETACH PARTITION CONCURRENTLY leaves while it waits, or if it is cancelled.
+        "UPDATE pg_inherits SET inhdetachpending = true WHERE inhrelid = 'parted.leaving'::regclass");
+    run("parted", "--exclude=gone").succeeded();
+    assertThat(first.rows("SELECT id FROM parted.leaving")).containsExactly("-1");
+    first.run(
+        "INSERT INTO parted.whole DEFAULT VALUES", "INSERT INTO parted.sharing DEFAULT VALUES");
+    assertThat(first.rows("SELECT id FROM parted.whole ORDER BY id")).containsExactly("1", "2");
+    assertThat(first.rows("SELECT id FROM parted.sharing")).containsExactly("1");
+    first.refusal("42P01", "SELECT nextval('parted.gone_own_seq')");
+  }
+
+  @Test
+  void schemasThatSwapTheirNamesMeanwhileStopIt() throws Exception {
+    createLarge("live");
+    source.run(
+        "CREATE TABLE live.small AS SELECT 1 AS id",
+        "CREATE SCHEMA staged",
+        "CREATE TABLE staged.large (LIKE live.large)",
+        "CREATE TABLE staged.small AS SELECT 2 AS id");
+    Process process = command("postgres", "live", "--streams=1").start();
+    await(process, () -> !writer("live.large").isEmpty());
+    source.run("ALTER SCHEMA live RENAME TO retired; ALTER SCHEMA staged RENAME TO live");
+
+    assertThat(outcome(process).failed()).contains("was renamed in the source");
+    assertThat(first.rows("SELECT id FROM live.small")).isEmpty();
+    assertThat(run("live").succeeded()).contains("2 tables and 1 rows");
+  }
+
+  @Test
+  void moreDefinitionsThanOneTransactionHoldsAreRefusedWithAdvice() throws Exception {
+    String labels =
+        IntStream.range(0, 10_000).mapToObj("'%063d'"::formatted).collect(Collectors.joining(", "));
+    source.run("CREATE SCHEMA vast");
+    for (int i = 0; i < 5; i++) {
+      source.run("CREATE TYPE vast.e%s AS ENUM (%s)".formatted(i, labels));
+    }
+    assertThat(run("vast").failed()).contains("Name fewer schemas", "at most 2 MB");
   }
 
   private Void truncate(String table) throws SQLException {

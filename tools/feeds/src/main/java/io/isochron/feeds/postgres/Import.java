@@ -102,6 +102,7 @@ public final class Import implements AutoCloseable {
             .map(table -> new TableCopy(table, snapshot, streams, () -> showProgress.run()))
             .toList();
     Set<String> obstacles = new ConcurrentSkipListSet<>(plan.obstacles());
+    obstacles.addAll(ledger.obstacles(plan.creations()));
     if (onlyPlan && obstacles.isEmpty()) {
       each("reading", copies, (copy, _) -> obstacles.addAll(copy.misfits()));
     }
@@ -227,7 +228,11 @@ public final class Import implements AutoCloseable {
       try {
         cluster.run(step.sql());
       } catch (ServerError e) {
-        throw new SQLException(step.subject() + ": " + e.getMessage(), e.getSQLState(), e);
+        String advice =
+            String.valueOf(e.getSQLState()).startsWith("23")
+                ? ". Mend the rows in the source, or leave it out with --exclude, and run the import again"
+                : "";
+        throw new SQLException(step.subject() + ": " + e.getMessage() + advice, e.getSQLState(), e);
       }
     }
     progress.offer(() -> "saving, and building the indexes");

@@ -42,6 +42,13 @@ final class Ledger {
     this.source = source;
   }
 
+  /** Why these cannot be imported beside the ledger, if so. */
+  List<String> obstacles(List<Creation> creations) {
+    return creations.stream().anyMatch(it -> it.name().equals(table))
+        ? List.of(table + ": an import needs that name for itself")
+        : List.of();
+  }
+
   boolean exists(WireConnection cluster) throws SQLException {
     return !id(cluster, Kind.TABLE, table).isEmpty();
   }

@@ -164,6 +164,13 @@ final class Plan {
       trial.run(sql + "; RELEASE step; SAVEPOINT step");
       return null;
     } catch (ServerError e) {
+      if (ServerError.is(e, SqlState.LIMIT_EXCEEDED)) {
+        throw new SQLException(
+            "the source defines more than one import can, and nothing has changed. Name fewer schemas, or leave some of it out with --exclude. The cluster says: "
+                + e.getMessage(),
+            e.getSQLState(),
+            e);
+      }
       if (!String.valueOf(e.getSQLState()).matches("(0A|22|3F|42)...|540[01]1")) {
         throw e;
       }

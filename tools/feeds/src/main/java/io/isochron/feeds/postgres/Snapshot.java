@@ -34,7 +34,8 @@ final class Snapshot implements AutoCloseable {
         ('standard_conforming_strings', 'on'), ('quote_all_identifiers', 'off'), ('row_security', 'off'),
         ('statement_timeout', '0'), ('lock_timeout', '60s'), ('transaction_timeout', '0'), ('jit', 'off'),
         ('idle_in_transaction_session_timeout', '0'), ('max_parallel_workers_per_gather', '0'),
-        ('enable_tidscan', 'on'), ('random_page_cost', '1')) AS wanted (name, value)
+        ('idle_session_timeout', '0'), ('enable_tidscan', 'on'),
+        ('random_page_cost', '1')) AS wanted (name, value)
       WHERE pg_catalog.current_setting(name, true) IS NOT NULL
       """;
 
@@ -67,6 +68,13 @@ final class Snapshot implements AutoCloseable {
       for (byte[] line = next(out); line != null; line = next(out)) {
         lines.add(line);
       }
+    }
+
+    /**
+     * Fails if the name that has just been read stood for another relation than at the snapshot.
+     */
+    void requireSame(String relation, String oid) {
+      Snapshot.this.requireSame(connection, relation, oid);
     }
 
     private CopyOut begin(String query) {
@@ -152,6 +160,23 @@ final class Snapshot implements AutoCloseable {
   List<List<String>> rows(String query) {
     synchronized (holder) {
       return rows(holder, query);
+    }
+  }
+
+  /** As {@link Reader#requireSame}, after {@link #rows(String)}. */
+  void requireSame(String relation, String oid) {
+    synchronized (holder) {
+      requireSame(holder, relation, oid);
+    }
+  }
+
+  /** Names are not looked up at the snapshot, and no lock keeps a schema from being renamed. */
+  private void requireSame(Connection connection, String relation, String oid) {
+    String query = "SELECT to_regclass(%s)::oid".formatted(Sql.literal(relation));
+    if (!rows(connection, query).equals(List.of(List.of(oid)))) {
+      throw SqlState.OBJECT_IN_USE.error(
+          "%s or its schema was renamed in the source during the import. Run it again"
+              .formatted(relation));
     }
   }
 

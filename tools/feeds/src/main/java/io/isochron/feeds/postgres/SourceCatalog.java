@@ -101,13 +101,15 @@ final class SourceCatalog {
                     it.get(1),
                     Long.parseLong(it.get(2)),
                     Long.parseLong(it.get(3)),
-                    Long.parseLong(it.get(4))));
+                    Long.parseLong(it.get(4)),
+                    it.get(5)));
     return rows("keys").stream()
+        .filter(it -> columns.containsKey(it.get(0)))
         .map(
             it ->
                 new SourceTable(
                     it.get(0),
-                    columns.getOrDefault(it.get(0), List.of()),
+                    requireNonNull(columns.get(it.get(0))),
                     it.get(1),
                     heaps.getOrDefault(it.get(0), List.of())))
         .toList();
@@ -120,6 +122,7 @@ final class SourceCatalog {
       String name = sequence.getFirst();
       List<String> position =
           snapshot.rows("SELECT last_value, is_called::text FROM " + name).getFirst();
+      snapshot.requireSame(name, sequence.get(3));
       String sql =
           "%s; SELECT setval(%s, %s, %s)"
               .formatted(

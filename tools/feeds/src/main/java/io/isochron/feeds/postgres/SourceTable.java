@@ -30,10 +30,10 @@ record SourceTable(String name, List<Column> columns, String key, List<Heap> hea
    * @param pages 0 if it cannot be read in ranges
    * @param rows an estimate
    */
-  record Heap(String name, long pages, long bytes, long rows) {}
+  record Heap(String name, long pages, long bytes, long rows, String oid) {}
 
   /** Some rows, which one COPY reads. */
-  record Range(String heap, String query, long bytes) {}
+  record Range(Heap heap, String query, long bytes) {}
 
   String columnList() {
     return Sql.identifiers(columns.stream().map(Column::name).toList());
@@ -76,7 +76,7 @@ record SourceTable(String name, List<Column> columns, String key, List<Heap> hea
                     heap.name,
                     i == 0 ? "" : " AND ctid >= '(" + i * step + ",0)'",
                     i == count - 1 ? "" : " AND ctid < '(" + (i + 1) * step + ",0)'");
-        ranges.add(new Range(heap.name, query, heap.bytes / count));
+        ranges.add(new Range(heap, query, heap.bytes / count));
       }
     }
     return ranges;

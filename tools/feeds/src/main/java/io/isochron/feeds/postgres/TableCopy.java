@@ -183,8 +183,11 @@ final class TableCopy {
         number -> {
           Range range = ranges.get(number);
           snapshot.reading(
-              range.heap(),
-              reader -> total.accumulateAndGet(work.on(range, number, reader), Contents::plus));
+              range.heap().name(),
+              reader -> {
+                total.accumulateAndGet(work.on(range, number, reader), Contents::plus);
+                reader.requireSame(range.heap().name(), range.heap().oid());
+              });
           bytesRead.addAndGet(range.bytes());
           whenAdvanced.run();
         });

@@ -4,27 +4,31 @@ chosen AS (
   SELECT oid, nspname FROM pg_namespace, given
   WHERE CASE WHEN schemas = '{}' THEN nspname !~ '^pg_' AND nspname <> 'information_schema' ELSE nspname = ANY (schemas) END),
 
--- A partition belongs to the topmost table that is chosen.
+-- A partition belongs to the topmost table that is chosen. One whose DETACH has begun is a table of its own.
+attached AS (
+  SELECT inhrelid, inhparent, relnamespace FROM pg_inherits i JOIN pg_class p ON p.oid = inhparent
+  WHERE relkind = 'p' AND NOT to_jsonb(i) @> '{"inhdetachpending": true}'),
+partitions (oid) AS (
+  SELECT inhrelid FROM attached WHERE relnamespace IN (SELECT oid FROM chosen)
+  UNION
+  SELECT inhrelid FROM attached JOIN partitions p ON p.oid = inhparent),
 relations AS (
   SELECT c.oid, relkind, relhassubclass, relrowsecurity, reloptions, format('%I.%I', nspname, relname) AS name
   FROM pg_class c JOIN chosen n ON n.oid = relnamespace, given
   WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND NOT ARRAY[relname::text, nspname || '.' || relname] && excluded
-    AND NOT (relispartition AND EXISTS (
-      SELECT FROM pg_partition_ancestors(c.oid) a JOIN pg_class p ON p.oid = a.relid
-      WHERE p.oid <> c.oid AND p.relnamespace IN (SELECT oid FROM chosen)))),
+    AND c.oid NOT IN (SELECT oid FROM partitions)),
 tables AS (SELECT * FROM relations WHERE relkind IN ('r', 'p')),
 members AS (
   SELECT oid AS root, oid, relkind FROM tables
   UNION ALL
-  SELECT root, c.oid, c.relkind FROM members m JOIN pg_inherits ON inhparent = m.oid JOIN pg_class c ON c.oid = inhrelid
-  WHERE m.relkind = 'p'),
+  SELECT root, c.oid, c.relkind FROM members m JOIN attached ON inhparent = m.oid JOIN pg_class c ON c.oid = inhrelid),
 locked AS (
   SELECT 'ONLY ' || oid::regclass, oid FROM members WHERE relkind <> 'f' AND has_table_privilege(oid, 'SELECT') ORDER BY oid),
 heaps AS (
   SELECT t.name, m.oid::regclass,
     CASE WHEN current_setting('server_version_num')::int >= 140000 AND amname = 'heap'
       THEN pg_relation_size(m.oid) / current_setting('block_size')::int ELSE 0 END,
-    pg_table_size(m.oid), greatest(reltuples, 0)::bigint
+    pg_table_size(m.oid), greatest(reltuples, 0)::bigint, m.oid
   FROM members m JOIN tables t ON t.oid = root JOIN pg_class c ON c.oid = m.oid JOIN pg_am a ON a.oid = relam
   WHERE m.relkind = 'r' ORDER BY 2),
 
@@ -57,7 +61,9 @@ columns AS (
     CASE WHEN kept IS NULL THEN '' ELSE concat_ws(' OR ',
       CASE WHEN is_array THEN format('array_ndims(%1$I) > 1 OR array_lower(%1$I, 1) <> 1', attname) END,
       CASE WHEN element = ANY ('{numeric,date,timestamp,timestamptz,interval}'::regtype[])
-        THEN format('%I::text ~ ''NaN|nfinity''', attname) END) END
+        THEN format('%I::text ~ ''NaN|nfinity''', attname) END,
+      CASE WHEN element = ANY ('{timestamp,timestamptz}'::regtype[])
+        THEN format('''294247-01-01'' <= ' || CASE WHEN is_array THEN 'ANY (%I)' ELSE '%I' END, attname) END) END
   FROM typed ORDER BY attrelid, attnum),
 
 -- What rests on a column that compares otherwise in the cluster, or on a parent that no longer has its children's rows.
@@ -75,21 +81,25 @@ keys AS (
   SELECT t.name, coalesce('CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(c.oid), '')
   FROM tables t LEFT JOIN pg_constraint c ON conrelid = t.oid AND contype = 'p' ORDER BY t.name COLLATE "C"),
 sequences AS (
-  SELECT r.name, deptype, c.name AS owner, attname, attidentity, has_sequence_privilege(seqrelid, 'SELECT') AS is_readable,
+  SELECT r.name, seqrelid, deptype, c.name AS owner, attname, attidentity, has_sequence_privilege(seqrelid, 'SELECT') AS is_readable,
     format_type(seqtypid, -1) AS type,
     format('INCREMENT BY %s MINVALUE %s MAXVALUE %s START WITH %s CACHE %s %sCYCLE',
       seqincrement, seqmin, seqmax, seqstart, seqcache, CASE WHEN NOT seqcycle THEN 'NO ' END) AS options
   FROM pg_sequence JOIN relations r ON r.oid = seqrelid
     LEFT JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = seqrelid AND refobjsubid > 0 AND deptype IN ('a', 'i')
     LEFT JOIN typed c ON attrelid = refobjid AND attnum = refobjsubid
-  WHERE deptype IS NULL OR c.name IS NOT NULL),
+  -- It goes with the table that owns it, unless an imported one draws on it.
+  WHERE deptype IS NULL OR c.name IS NOT NULL OR deptype = 'a' AND (refobjid IN (SELECT oid FROM members) OR seqrelid IN (
+    SELECT d.refobjid FROM pg_depend d JOIN pg_attrdef f ON f.oid = d.objid
+    WHERE d.classid = 'pg_attrdef'::regclass AND d.refclassid = 'pg_class'::regclass AND adrelid IN (SELECT oid FROM tables)))),
 numberings AS (
   SELECT name, owner,
     CASE WHEN deptype = 'i'
       THEN format('ALTER TABLE %s ALTER %I ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)',
         owner, attname, CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, name, options)
       ELSE format('CREATE SEQUENCE %s AS %s %s', name, type, options) || coalesce(' OWNED BY ' || owner || '.' || quote_ident(attname), '')
-    END
+    END,
+    seqrelid
   FROM sequences WHERE is_readable ORDER BY 1),
 
 -- What is defined once the rows are in: its name, its table, its SQL, and any reason not to try it.
@@ -145,16 +155,18 @@ obstacles AS (
   FROM members m JOIN tables t ON t.oid = root
   WHERE m.relkind = 'f' OR row_security_active(m.oid) OR NOT has_table_privilege(m.oid, 'SELECT')
   UNION ALL
+  SELECT 'table ' || name || ': it has no columns' FROM tables WHERE oid NOT IN (SELECT attrelid FROM layers)
+  UNION ALL
   SELECT 'sequence ' || name || ': this user may not read its position' FROM sequences WHERE NOT is_readable
   UNION ALL
   SELECT format('schema %I: the source has none of that name', wanted) FROM given, unnest(schemas) AS wanted
   WHERE wanted NOT IN (SELECT nspname FROM chosen)
   UNION ALL
-  SELECT format('--exclude %s: the source has no table, view, sequence, index or constraint of that name', unwanted)
+  SELECT format('--exclude %s: the source has no table, view, sequence, index or constraint of that name, partitions aside', unwanted)
   FROM given, unnest(excluded) AS unwanted
   WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conname = unwanted AND contype IN ('c', 'u', 'f', 'x'))
     AND NOT EXISTS (SELECT FROM pg_class JOIN chosen n ON n.oid = relnamespace
-      WHERE NOT relispartition AND (unwanted = relname OR unwanted = nspname || '.' || relname AND relkind NOT IN ('i', 'I')))
+      WHERE pg_class.oid NOT IN (SELECT oid FROM partitions) AND (unwanted = relname OR unwanted = nspname || '.' || relname AND relkind NOT IN ('i', 'I')))
   ORDER BY 1),
 
 -- What is known to differ without asking the cluster.
