@@ -49,7 +49,7 @@ Wrong guesses:
 
 ## The design
 
-A third of a small machine is a high price, so a loop takes a core only while reads keep it busy, and polls only while that buys something. [Sharing cores](../docs/cores.md#cores-of-their-own) has the rules.
+A third of a small machine is a high price, so a loop takes a core only while reads keep it busy, and polls only while that buys something. [Sharing cores](../docs/internals/cores.md#cores-of-their-own) has the rules.
 Niceness alone came close, but it needs another privilege, and leaves idle-class threads stranded behind the poller.
 
 Claims are file locks, which end with their process and need no clock. Containers on one host may not see each other's, and would then all choose core 0. That is why a loop gives up a core for which it has to wait.

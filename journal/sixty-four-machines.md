@@ -66,7 +66,7 @@ to an engine, and 157 s with one. The memory engine was last by a minute.
 ## Three billion rows on 64 machines
 
 [`./isochron bench fleet`](../docs/benchmark.md#isochron-bench-fleet), one run at each size, with TLS and default settings. Everything here is
-measured, on different sets of machines. The run on 64 was made before bulk rows were [paced](../docs/cores.md#sharing-the-network). No answer was wrong or stale.
+measured, on different sets of machines. The run on 64 was made before bulk rows were [paced](../docs/internals/cores.md#sharing-the-network). No answer was wrong or stale.
 
 | | |
 | --- | --- |

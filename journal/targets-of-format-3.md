@@ -66,7 +66,7 @@ Each target, met or missed. The entries named have the methods. Many figures com
 | And in all four engines within 90 s | Met for two losses between writes: 54 and 70 s. **Missed** for three in mid-write, 77 s apart: 252, 177 and 102 s |
 | In the main job, a silent machine's delta is in all four within 30 s, and acknowledged at most 2 s late | **Missed**: 42 s on 12 servers. At a twentieth of the size, 17 to 19 s, with one run of three 7 s late. **Not measured** since `load` leaves a silent gateway sooner |
 | No read over 100 ms meanwhile | **Not measured** at full size. At a twentieth, p99.9 was 25 to 38 ms |
-| A dead member and a restart; a power cut with four of five; a lost zone | **Not measured** under the main job's load. The [fault test](../docs/fault-test.md) passes each at a small size, with no delta lost |
+| A dead member and a restart; a power cut with four of five; a lost zone | **Not measured** under the main job's load. The [fault test](../docs/internals/fault-test.md) passes each at a small size, with no delta lost |
 
 ## Real engines
 

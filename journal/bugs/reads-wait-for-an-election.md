@@ -4,7 +4,7 @@
 
 **Cause.** Without a leader the only proof was that most logs held nothing at all after the gateway's last probe.
 
-**Fix.** A read that has waited 25 ms asks whether most logs hold [only bookkeeping](../../docs/latest-delta.md#only-bookkeeping-since) after the gateway's own state. That serves queries of tables.
+**Fix.** A read that has waited 25 ms asks whether most logs hold [only bookkeeping](../../docs/internals/latest-delta.md#only-bookkeeping-since) after the gateway's own state. That serves queries of tables.
 Letting the usual proof pass over such entries would have been smaller, but `sys.writes` could then miss an open write, and a write in doubt is settled by that view.
 
 **Test.** `FreshnessTest.readsGoOnWithNoLeaderAfterAnEntryThatIsNoCommit` and the two after it; `NoMajorityTest.withoutALeaderTablesAreReadThoughAWriteHasOpenedUnheard`. Every simulation checks that no bookkeeping changes a read.

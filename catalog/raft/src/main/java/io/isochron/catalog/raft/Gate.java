@@ -28,10 +28,10 @@ import org.slf4j.LoggerFactory;
  * every start assumes that the member has forgotten votes that it cast and entries that it
  * acknowledged.
  *
- * <p>There are four ways through, and {@code docs/start-gate.md} argues each: a leader commits a
- * new entry without this member, a {@link Witness} says what it must not forget, every other member
- * and spare says how far it has got, or, if the operator allows it, all but a few do so behind a
- * {@link TermFence}.
+ * <p>There are four ways through, and {@code docs/internals/start-gate.md} argues each: a leader
+ * commits a new entry without this member, a {@link Witness} says what it must not forget, every
+ * other member and spare says how far it has got, or, if the operator allows it, all but a few do
+ * so behind a {@link TermFence}.
  */
 final class Gate {
   private static final Logger LOG = LoggerFactory.getLogger(Gate.class);

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What lets a member start while another is absent. The member may have promised the absent one a
  * vote or an entry, and forgotten it. So it first moves the others beyond every term that the
- * absent one can be in, which makes those promises worthless. {@code docs/start-gate.md} has the
- * argument.
+ * absent one can be in, which makes those promises worthless. {@code docs/internals/start-gate.md}
+ * has the argument.
  */
 final class TermFence {
   /** More elections in a row than a member can stand in unheard by all who answer. */

@@ -14,7 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Proves without a leader that every table reads in this node's state as it does in the latest,
- * since most logs hold only {@link Bookkeeping} after it. {@code docs/latest-delta.md} argues that.
+ * since most logs hold only {@link Bookkeeping} after it. {@code docs/internals/latest-delta.md}
+ * argues that.
  */
 record TailProbe(Network network, CatalogMirror mirror) {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);

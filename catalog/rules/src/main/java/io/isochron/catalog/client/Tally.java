@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The answers to one probe, and the two ways in which they can prove a state fresh. {@code
- * docs/latest-delta.md} argues each. One thread at a time.
+ * docs/internals/latest-delta.md} argues each. One thread at a time.
  */
 final class Tally {
   private final List<ProbeReply> answers = new ArrayList<>();
