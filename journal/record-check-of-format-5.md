@@ -2,7 +2,7 @@
 
 The [outside check](record-check-of-format-3.md) had not run since the catalog began to log results, the start gate gained witnesses, and healing by need, looks, batches and read modes were added. Its checker shares no code with the system.
 
-## What was added to it
+## The first check: what was added
 
 | Promise | Load or fault | Rule |
 | --- | --- | --- |
@@ -15,7 +15,7 @@ The [outside check](record-check-of-format-3.md) had not run since the catalog b
 
 Every run of the column engine got a locator, however small.
 
-## Runs
+## Its runs
 
 Ten nodes, with up to three faults at once. The load average was mostly over 100, on 28 cores.
 
@@ -33,6 +33,43 @@ Its count of gateways with shared memory had also taken the collector's heap for
 Of 74 planted faults, 73 were caught on a record of one minute. That record had nothing for the last to spoil.
 
 A member took 15 s from its start to its vote, with 48,000 entries logged and without the optimizing compiler. It had taken 4 s at first. The cause was not sought.
+
+## The second check: leases, contention and receipts
+
+It began again from the older checker, so it lacks the first one's rebuilds, witnesses, flapping nodes and `application_name`.
+
+| Promise | Load or fault | Rule |
+| --- | --- | --- |
+| A read under a lease has every change to its table | Leases of 50 ms to 2 s, changed as they run. Each commit sends a read to both gateways. A gateway is cut off or paused, with its wall clock set back, as the leader fails | The row is no older than any delta that a client knew when the read was sent |
+| Small statements act in the order of their deltas, break no constraint, and do not refuse each other | 40 connections send at the same moment, to one hot key, unique values and parents | SQLite repeats each statement: its count, its rows and its error |
+| A batch's runs get their own answers | Pipelines of up to 300 runs | The same |
+| A light read is exact | Nine shapes that filter, sort, limit, count and compute, prepared and with literals | SQLite's rows, in order |
+| A monotonic read never goes back | As in the first check | The same |
+| `newer_by` leaves out just the late rows | Upserts, copies, some columns, transactions and joined streams | A model of rows, counts and `left_out` |
+| `await_applied` waits for every engine | A write and its wait, while an engine's only node is dead or paused | The wait does not return |
+| A sealed tag never changes | Seals beside all other load | One digest on every gateway. `VERIFY TAG` passes it and fails a forged one, `DROP TAG` fails, and `receipt.py` agrees |
+
+The load average was 100 to 330 on 32 cores, so rates were low. The two long runs could draw any fault, also stepped clocks of the catalog, its full disks, cut links to the leader and storms.
+
+| Shared memory | Commit | Seed | Faults for | Commits | Reads | Faults | Result |
+| --- | --- | --- | --- | --: | --: | --: | --- |
+| All, with the older load only | fe92f421 | 641001 | 7 min | 3,874 | 72,379 | 24 | One flag, the first below |
+| None | fe92f421 | 641002 | 15 min | 11,896 | 125,421 | 39 | [`receipt.py` failed honest rows](bugs/rewritten-row-fails-the-outside-receipt.md). Two flags of the second kind |
+| All, after a rolling upgrade from 878c1505 with three nodes taken back | def1a459 | 641005 | 15 min | 27,448 | 411,907 | 57, and 16 restarts | No wrong answer or loss. One flag each of the last two kinds |
+
+In the two long runs, 232 reads had a delta that only a lease explains, 16,813 commits were contested, and 131 tags were sealed.
+
+| Flag | Verdict |
+| --- | --- |
+| A transaction got 72000 after `TRUNCATE HISTORY` had passed its delta | As the manual says. The rule now accepts just that case |
+| A lone `SET (read_lease)` got 40001 on a gateway that had been cut off for 6 s | Nothing was saved. The manual says that it runs once more, and the record cannot show whether it did. The cause is open, and the rule stays |
+| A small statement got 40001 with no fault, 5 s after the version rose | Nothing was saved. The gateway's log shows that the catalog was not answering it then. The rule stays |
+| Two copies lacked a delta after `await_applied` | Both were built in that same second, on a node that was getting its share back. The manual lets the old copy count, and the rule now does too |
+
+A first rule against 55P03 among small statements was also too strict: the manual allows it once the holder has scanned or waited long. It now asks that the holder be 0.2 s old.
+
+Of 88 planted faults, 87 were caught on the second record. The last was a failure of `receipt.py`, which that record already had; it was caught on a shorter one.
+Freezing a gateway together with its clocks, which is beyond the bound of a lease, gave no old row in a first three tries. So the lease rule has failed only on planted records.
 
 ## By reading and by tests
 
