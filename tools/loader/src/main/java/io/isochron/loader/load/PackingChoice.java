@@ -30,6 +30,9 @@ final class PackingChoice {
 
   private static final double MOST_PROBING_NANOS = 170e6;
 
+  /** A probe at over half the fast rate is often held back by cold TLS alone, so it counts less. */
+  private static final double CLOSE_PROBE_COST = 0.4;
+
   private final Load.Packing wanted;
   private final long bytes;
   private final PackingRecord record;
@@ -77,7 +80,7 @@ final class PackingChoice {
         size = Math.min(2 * size, LARGEST_PROBE)) {
       long nanos = link.time(size);
       isFast = size >= fast * nanos && size >= LARGEST_PROBE / 4;
-      left -= nanos;
+      left -= 2 * size >= fast * nanos ? CLOSE_PROBE_COST * nanos : nanos;
     }
   }
 

@@ -46,6 +46,21 @@ class PackingChoiceTest {
     assertThat(choice.packsNext(false)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"300, false", "100000, true"})
+  void probingGoesOnForAWhileIfTheLinkIsNearlyFast(long coldMillis, boolean packs)
+      throws SQLException {
+    AtomicLong spent = new AtomicLong();
+    choice.measure(
+        bytes -> {
+          long nanos = (spent.get() < coldMillis * 1_000_000 ? 4L : 2L) * bytes;
+          spent.addAndGet(nanos);
+          return nanos;
+        });
+    assertThat(choice.packsNext(false)).isEqualTo(packs);
+    assertThat(spent.get()).isLessThan(500_000_000);
+  }
+
   @Test
   void aColdProcessSendsAShortLoadAsTextUntilSuchLoadsHaveAddedUp() throws SQLException {
     List<Boolean> packs = new ArrayList<>();
