@@ -37,7 +37,7 @@ The main job's 12.2 s for the last row did not show at this size, so the gain th
 
 ## A loss while the write opens
 
-The load started over, though nothing had been sent. It could not cancel a write whose id it had never heard, so a second try was refused until the catalog gave that gateway up, after 5 s or more.
+The load started over, though nothing had been sent. It could not cancel a write whose id it had never heard, so if that was already shared, a second try was refused until the catalog gave that gateway up, after 5 s or more.
 
 | Option | Verdict |
 | --- | --- |
@@ -45,7 +45,7 @@ The load started over, though nothing had been sent. It could not cancel a write
 | Ask for the id before the write is shared | One more query in every load |
 | **Share the write only after the open's answer** | Chosen. It costs one round trip. After that answer the label's write is ours, and is cancelled. Before it, ours is unshared if it exists, so waiting for its tables has the catalog [roll it back](healing-by-need.md#one-view-of-health) after 0.7 s of silence |
 
-The wait is made without the label, since a refusal for the label does not count as being in a write's way.
+It is not shown to be quicker. In the fault test, on crowded cores, a load whose gateway froze at the open took 3.1 and 3.4 s, and one that started over took 2.1. Frozen at the sharing it took 1.9 and 1.4 s; starting over was not timed there.
 
 ## What is left
 
