@@ -69,7 +69,7 @@ In the two long runs, 232 reads had a delta that only a lease explains, 16,813 c
 A first rule against 55P03 among small statements was also too strict: the manual allows it once the holder has scanned or waited long. It now asks that the holder be 0.2 s old.
 
 Of 88 planted faults, 87 were caught on the second record. The last was a failure of `receipt.py`, which that record already had; it was caught on a shorter one.
-Freezing a gateway together with its clocks, which is beyond the bound of a lease, gave no old row in a first three tries. So the lease rule has failed only on planted records.
+Freezing a gateway together with its clocks, which is beyond the bound of a lease, gave no old row in six tries. So the lease rule has failed only on planted records.
 
 ## By reading and by tests
 
