@@ -12,7 +12,7 @@ Model testers and reviewers found these in e2aff47f, or in the fixes that follow
 
 ## Not reached
 
-The rest of [the known issues](../README.md#known-issues), and [the leads that are not settled](catalog-limits.md#not-settled).
+The rest of [the known issues](../docs/limits.md), and [the leads that are not settled](catalog-limits.md#not-settled).
 
 ## What was checked
 
