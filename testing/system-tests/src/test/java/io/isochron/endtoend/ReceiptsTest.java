@@ -94,13 +94,13 @@ class ReceiptsTest extends OnTwoSites {
 
   /** The check of the manual, which shares no code with the product. */
   private Run outside(LocalCluster site, String tag, String receipt) throws Exception {
+    return python(site, "receipt.py", tag, receipt, "" + accepted);
+  }
+
+  private Run python(LocalCluster site, String... arguments) throws Exception {
     ProcessBuilder command =
-        new ProcessBuilder(
-                "python3",
-                Tools.checkout().resolve("docs/receipt.py").toString(),
-                tag,
-                receipt,
-                "" + accepted)
+        new ProcessBuilder(Stream.concat(Stream.of("python3", "-B"), Stream.of(arguments)).toList())
+            .directory(Tools.checkout().resolve("docs").toFile())
             .redirectErrorStream(true);
     Address gateway = site.connection().gateways().getFirst();
     command
@@ -251,6 +251,29 @@ class ReceiptsTest extends OnTwoSites {
         .containsExactly("aging,%d,%1$d,9".formatted(deltas.get(5)));
     accepted = last;
     verifyEverywhere("emptied", later, whole);
+  }
+
+  @Test
+  void theOutsideCheckTakesNoPartOfARowForItsSalt() throws Exception {
+    first.run("CREATE TABLE salted (id INT PRIMARY KEY)", "INSERT INTO salted VALUES (1)");
+    String receipt = seal("salted", "FOR TABLE salted");
+    // As a server would answer that moves a row's first bytes to its salt. The leaf stays the same.
+    String lying =
+        """
+        import sys, receipt
+        honest, moved = receipt.versions, int(sys.argv[1])
+        def versions(span, first):
+            for ended, written, row in honest(span, first):
+                leaf = "0" * ((span.through - span.after).bit_length() + 6)
+                span.salts = {leaf: receipt.salt(span, 0, 0) + row[:moved]}
+                yield ended, written, row[moved:]
+        receipt.versions = versions
+        receipt.main(*sys.argv[2:])
+        """;
+    assertThat(python(cluster, "-c", lying, "0", "salted", receipt).succeeded())
+        .endsWith("is verified");
+    assertThat(python(cluster, "-c", lying, "1", "salted", receipt).failed())
+        .contains("a salt of another length");
   }
 
   @Test
