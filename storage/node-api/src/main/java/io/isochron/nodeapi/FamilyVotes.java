@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which copies can speak for their {@link Families family}. It blocks, and asks each node only
@@ -19,6 +20,14 @@ import java.util.Map;
  */
 public final class FamilyVotes {
   private static final Duration QUESTION = Duration.ofSeconds(2);
+
+  public enum Kin {
+    /** One is up, and has not said that it lacks anything. */
+    WHOLE,
+    /** One is down, opening or behind. */
+    ABSENT,
+    NONE
+  }
 
   private final Peers peers;
   private final Map<String, Map<CopyId, CopyReport>> reports = new HashMap<>();
@@ -31,22 +40,31 @@ public final class FamilyVotes {
   public boolean hasVote(String engine, CopyId copy) {
     return holders(copy).stream()
         .filter(it -> it.up() && it.role().equals(engine))
-        .allMatch(it -> conditionOn(it, copy) == Condition.SERVING);
+        .map(it -> reportOf(it, copy))
+        .allMatch(it -> it != null && it.condition() == Condition.SERVING);
   }
 
-  /**
-   * Whether another holder of a node's family is up, and has not said that its copy is no witness.
-   */
-  public boolean hasKin(Node node, CopyId copy) {
-    return holders(copy).stream()
-        .filter(it -> it.up() && Families.areKin(node.role(), it.role()))
-        .filter(it -> !it.name().equals(node.name()))
-        .map(it -> conditionOn(it, copy))
-        .anyMatch(it -> it == Condition.SERVING || it == Condition.OPENING);
+  /** What a node can expect of the other holders of its family. */
+  public Kin kinOf(Node node, Table table, CopyId copy) {
+    Kin kin = missesKin(node, table, copy) ? Kin.ABSENT : Kin.NONE;
+    for (Node holder : holders(copy)) {
+      if (holder.up()
+          && Families.areKin(node.role(), holder.role())
+          && !holder.name().equals(node.name())) {
+        CopyReport report = reportOf(holder, copy);
+        if (report == null || report.isWhole(table.shards().get(copy.shard()))) {
+          return Kin.WHOLE;
+        }
+        if (report.condition() == Condition.SERVING || report.condition() == Condition.OPENING) {
+          kin = Kin.ABSENT;
+        }
+      }
+    }
+    return kin;
   }
 
   /** Whether a holder of a node's family is down, and no other node is taking its place. */
-  public boolean missesKin(Node node, Table table, CopyId copy) {
+  private boolean missesKin(Node node, Table table, CopyId copy) {
     List<Node> all = holders(copy);
     List<String> present = all.stream().filter(Node::up).map(Node::role).toList();
     return all.stream()
@@ -60,10 +78,9 @@ public final class FamilyVotes {
     return Peers.holders(peers.catalog().state(), copy);
   }
 
-  /** {@code OPENING} if the node does not say. */
-  private Condition conditionOn(Node node, CopyId copy) {
-    CopyReport report = reports.computeIfAbsent(node.name(), _ -> ask(node)).get(copy);
-    return report == null ? Condition.OPENING : report.condition();
+  /** Null if the node does not say. */
+  private @Nullable CopyReport reportOf(Node node, CopyId copy) {
+    return reports.computeIfAbsent(node.name(), _ -> ask(node)).get(copy);
   }
 
   private Map<CopyId, CopyReport> ask(Node node) {

@@ -313,8 +313,59 @@ class LateHistoryTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"apply", "open"})
+  void itDoesNotWaitForEverForKinThatIsUpButStuck(String call) {
+    play(
+        CROWDED,
+        scene -> {
+          String lost = scene.holder("row");
+          String kin = scene.holder("memory");
+          AtomicBoolean always = new AtomicBoolean(true);
+          scene.hostEngine =
+              engine ->
+                  call.equals("open")
+                      ? refusing(Engine.class, engine, call, always)
+                      : wrapping(
+                          "open",
+                          engine,
+                          it -> refusing(refusing(it, call, always), "applyAcross", always));
+          scene.restart(kin, Scene.Setup.USUAL);
+          scene.clock.sleep(Duration.ofSeconds(1));
+          scene.hostEngine = engine -> engine;
+          long missed = scene.upsert(KEYS.subList(0, 500), 400);
+          scene.upsert(KEYS.subList(0, 500), 400);
+          scene.await(() -> shard(scene).released() >= missed);
+          loseInMidWrite(scene, lost);
+
+          scene.clock.sleep(A_WHILE.multipliedBy(2));
+          assertThat(conditionOn(scene, heirOf(lost))).isEqualTo(HealthCalls.Condition.LATEST_ONLY);
+          scene.clock.sleep(Duration.ofMinutes(2));
+          assertThat(conditionOn(scene, heirOf(lost))).isEqualTo(HealthCalls.Condition.SERVING);
+          assertThat(shard(scene).holders()).contains(kin);
+        });
+  }
+
   @Test
-  void untilItIsComparedNoOtherCopyIsBuiltFromIt() {
+  void ifItIsAllThatIsLeftOtherHurriedCopiesGetTheLatestRowsFromIt() {
+    play(
+        scene -> {
+          String lost = scene.holder("column");
+          List<String> holders = shard(scene).holders();
+          loseWithNoComparison(scene, lost);
+          holders.forEach(scene::kill);
+          scene.upsert(BUSY, 10);
+          scene.clock.sleep(A_WHILE.multipliedBy(3));
+
+          assertThat(holders)
+              .extracting(it -> conditionOn(scene, heirOf(it)))
+              .containsOnly(HealthCalls.Condition.LATEST_ONLY);
+          scene.awaitApplied();
+        });
+  }
+
+  @Test
+  void untilItIsComparedNoWholeCopyIsBuiltFromIt() {
     play(
         scene -> {
           String lost = scene.holder("row");
@@ -371,9 +422,13 @@ class LateHistoryTest {
   }
 
   private static Copy refusing(Copy copy, String call, AtomicBoolean isRefusing) {
+    return refusing(Copy.class, copy, call, isRefusing);
+  }
+
+  private static <T> T refusing(Class<T> type, T real, String call, AtomicBoolean isRefusing) {
     return Plant.intercept(
-        Copy.class,
-        copy,
+        type,
+        real,
         call,
         (work, _) -> {
           if (isRefusing.get()) {

@@ -5,22 +5,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Command;
 import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.coordinator.receipts.LiveCopies;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget;
+import io.isochron.engine.Scan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Engines that store the wrong thing, and what the others make of it. */
 class ScrubTest {
   private static final List<String> KEYS = Scene.keys(10);
   private static final int PAYLOAD_BYTES = 10;
   private static final Duration MANY_SCRUBS = Duration.ofMinutes(1);
+  private static final String VOTES_AS_ITS_OWN = "nothing records which family a copy came from";
 
   @Test
   void twoEnginesThatShareABugDoNotOutvoteTheRightOne() {
@@ -51,6 +55,52 @@ class ScrubTest {
           scene.clock.sleep(MANY_SCRUBS);
           assertThat(isRight(scene, "column")).isTrue();
           assertThat(isRight(scene, "analytic")).isTrue();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(value = VOTES_AS_ITS_OWN, withExceptions = AssertionError.class)
+  void aCopyThatWasRebuiltFromAnotherFamilyDoesNotHelpThatToOutvoteItsKin() {
+    afterARebuildFromAWrongFamily(
+        scene -> {
+          scene.supervised = true;
+          scene.clock.sleep(MANY_SCRUBS);
+          assertThat(isRight(scene, "analytic")).isTrue();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(value = VOTES_AS_ITS_OWN, withExceptions = AssertionError.class)
+  void norDoesItConfirmThatFamilyForASeal() {
+    afterARebuildFromAWrongFamily(
+        scene -> {
+          long last = scene.catalog.state().lastDelta();
+          Scan scan = Scan.history(last, last, scene.table().everyValueId());
+          LiveCopies copies =
+              new LiveCopies(scene.peers, null, Scene.WAIT, MemoryBudget.unlimited(), () -> {});
+          assertThatThrownBy(() -> copies.witnessed().versions(scene.table(), scan).close())
+              .hasMessageContaining("disagree");
+        });
+  }
+
+  /** The analytic copy is right, and is back. It was down while the column one was rebuilt. */
+  private static void afterARebuildFromAWrongFamily(Consumer<Scene> test) {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          plant(scene, Plant.SHARED_STORAGE_BUG, "row", "memory");
+          scene.upsert(KEYS, PAYLOAD_BYTES);
+          scene.await(() -> scene.catalog.state().stages().isEmpty());
+          String emptied = scene.holder("column");
+          scene.kill(scene.holder("analytic"));
+          scene.kill(emptied);
+          scene.node(emptied).disk.wipe();
+          scene.restart(emptied, Scene.Setup.USUAL);
+          scene.clock.sleep(MANY_SCRUBS);
+          scene.supervised = false;
+          scene.restart(scene.holder("analytic"), Scene.Setup.USUAL);
+          scene.clock.sleep(Duration.ofSeconds(5));
+          test.accept(scene);
         });
   }
 

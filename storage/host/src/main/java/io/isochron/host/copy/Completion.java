@@ -1,7 +1,6 @@
 package io.isochron.host.copy;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
@@ -18,6 +17,7 @@ import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
 import io.isochron.engine.fragment.PageCursor;
+import io.isochron.nodeapi.FamilyVotes;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +40,7 @@ final class Completion {
   /** Other copies' rebuilds go first for this long. They may never end. */
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-  /** Kin that are down, with no node in their place, may never return. */
+  /** Kin that are down, opening or behind may stay so for ever. */
   private static final Duration FOR_ABSENT_KIN = Duration.ofMinutes(1);
 
   private final HostServices context;
@@ -140,10 +140,13 @@ final class Completion {
 
   /** Only a copy whose family has nothing left to say is completed without its word. */
   private void requireNoKin(Table table) {
-    Deadline patience =
-        requireNonNullElseGet(forAbsentKin, () -> scheduler.deadline(FOR_ABSENT_KIN));
-    forAbsentKin = patience;
-    if (context.sources().expectsKin(id, table, !patience.hasPassed())) {
+    FamilyVotes.Kin kin = context.sources().kinOf(id, table);
+    Deadline patience = forAbsentKin;
+    if (patience == null || kin == FamilyVotes.Kin.WHOLE) {
+      patience = scheduler.deadline(FOR_ABSENT_KIN);
+      forAbsentKin = patience;
+    }
+    if (kin != FamilyVotes.Kin.NONE && !patience.hasPassed()) {
       throw SqlState.UNAVAILABLE.error("its own family has yet to answer");
     }
   }

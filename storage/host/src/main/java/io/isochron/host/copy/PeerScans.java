@@ -29,8 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerScans {
   private static final Duration QUESTION = Duration.ofSeconds(1);
 
-  private final Program versions =
-      Program.Versions.vouchedFor(List.of(), Program.Needs.EVERY_DELTA);
+  private final Program versions;
   private final Peers peers;
   private final CopyId id;
   private final Predicate<Node> eligible;
@@ -41,6 +40,11 @@ final class PeerScans {
     this.peers = peers;
     this.id = id;
     this.wait = wait;
+    // A copy that is compared afterwards may be built from one that has yet to be.
+    versions =
+        sources.preferred() == Sources.Kinship.ANY
+            ? new Program.Versions(List.of())
+            : Program.Versions.vouchedFor(List.of(), Program.Needs.EVERY_DELTA);
     String self = peers.catalog().boot().node();
     Node node = peers.catalog().state().nodes().get(self);
     // Each node that is down would cost a timeout, whenever the others have yet to apply a change.

@@ -153,11 +153,9 @@ public final class PeerVersions {
   }
 
   /** Whether a copy of this node's family may yet be compared with its own. */
-  boolean expectsKin(CopyId id, Table table, boolean alsoAbsent) {
+  FamilyVotes.Kin kinOf(CopyId id, Table table) {
     Node self = peers.catalog().state().nodes().get(peers.catalog().boot().node());
-    FamilyVotes votes = new FamilyVotes(peers);
-    return self != null
-        && (votes.hasKin(self, id) || alsoAbsent && votes.missesKin(self, table, id));
+    return self == null ? FamilyVotes.Kin.NONE : new FamilyVotes(peers).kinOf(self, table, id);
   }
 
   /** Whether any copy waits for its turn. */
