@@ -1,5 +1,6 @@
 package io.isochron.nodeapi;
 
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.run.Done;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,18 +32,31 @@ public final class FamilyVotes {
   }
 
   private final Peers peers;
+  private final CatalogState atFirst;
   private final Map<String, Map<CopyId, CopyReport>> reports = new HashMap<>();
 
   public FamilyVotes(Peers peers) {
     this.peers = peers;
+    atFirst = peers.catalog().state();
   }
 
-  /** Whether each copy that may have answered for an engine is whole. */
-  public boolean hasVote(String engine, CopyId copy) {
-    return holders(copy).stream()
-        .filter(it -> it.up() && it.role().equals(engine))
-        .map(it -> reportOf(it, copy))
-        .allMatch(it -> it != null && it.condition() == Condition.SERVING);
+  /**
+   * Whether each copy that may have answered for an engine since this was made was whole. One that
+   * replaces another may be whole now, and have answered before it was.
+   */
+  public boolean hasVote(String engine, Table table, int shard) {
+    CopyId copy = new CopyId(table.id(), shard);
+    long held =
+        Stream.concat(Peers.holders(atFirst, copy).stream(), holders(copy).stream())
+            .filter(it -> it.role().equals(engine))
+            .map(Node::name)
+            .distinct()
+            .count();
+    return held <= Collections.frequency(table.copies(), engine)
+        && holders(copy).stream()
+            .filter(it -> it.up() && it.role().equals(engine))
+            .map(it -> reportOf(it, copy))
+            .allMatch(it -> it != null && it.condition() == Condition.SERVING);
   }
 
   /** What a node can expect of the other holders of its family. */

@@ -406,12 +406,14 @@ class LateHistoryTest {
           String lost = scene.holder("column");
           loseWithNoComparison(scene, lost);
           assertThat(scene.table().engines())
-              .filteredOn(it -> !new FamilyVotes(scene.peers).hasVote(it, copyId(scene)))
+              .filteredOn(it -> !new FamilyVotes(scene.peers).hasVote(it, scene.table(), 0))
               .containsExactly("column");
 
+          FamilyVotes ofARunningCheck = new FamilyVotes(scene.peers);
           scene.restart(heirOf(lost), Scene.Setup.USUAL);
           awaitStrikeOff(scene, lost);
-          assertThat(new FamilyVotes(scene.peers).hasVote("column", copyId(scene))).isTrue();
+          assertThat(ofARunningCheck.hasVote("column", scene.table(), 0)).isFalse();
+          assertThat(new FamilyVotes(scene.peers).hasVote("column", scene.table(), 0)).isTrue();
         });
   }
 

@@ -14,7 +14,6 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.core.schema.DataType;
-import io.isochron.engine.CopyId;
 import io.isochron.executor.Checksums;
 import io.isochron.executor.Query;
 import io.isochron.executor.context.SequenceCall;
@@ -296,6 +295,7 @@ public final class Queries {
                     table.schemaAt(delta),
                     TableRef.Period.AS_OF_DELTA,
                     List.of(Expr.Literal.of(DataType.BIGINT, delta)))));
+    FamilyVotes votes = session.cluster().reads().votes();
     TableCheck check = new TableCheck(table.shardCount());
     Map<String, CompletableFuture<Map<Integer, TableCheck.Totals>>> sums = new LinkedHashMap<>();
     snapshot.noteRead();
@@ -310,8 +310,7 @@ public final class Queries {
       Futures.join(CompletableFuture.allOf(sums.values().toArray(CompletableFuture<?>[]::new)));
     }
     sums.forEach((engine, sum) -> check.add(engine, Futures.join(sum)));
-    FamilyVotes votes = session.cluster().reads().votes();
-    check.limitVotes((engine, shard) -> votes.hasVote(engine, new CopyId(table.id(), shard)));
+    check.limitVotes((engine, shard) -> votes.hasVote(engine, table, shard));
     if (snapshot.state().views().values().stream().anyMatch(it -> it.summarizes(table.id()))) {
       session
           .cluster()
