@@ -579,30 +579,6 @@
         <errorprone.off>-Xep:ArrayRecordComponent:OFF -Xep:OperatorPrecedence:OFF</errorprone.off>
       </properties>
     </profile>
-    <!-- A part of the suite that builds in a folder of its own. ArchUnit knows tests by the last "target". -->
-    <profile>
-      <id>part</id>
-      <activation>
-        <property>
-          <name>part</name>
-        </property>
-      </activation>
-      <build>
-        <directory>${project.basedir}/target/${part}/target</directory>
-      </build>
-    </profile>
-    <!-- A module whose tests another part runs. -->
-    <profile>
-      <id>tested-elsewhere</id>
-      <activation>
-        <file>
-          <exists>${basedir}/target/${part}/tested-elsewhere</exists>
-        </file>
-      </activation>
-      <properties>
-        <maven.test.skip>true</maven.test.skip>
-      </properties>
-    </profile>
     <!-- The launcher's build. It keeps to its own folder, and lists the jars that each module needs. -->
     <profile>
       <id>launcher</id>
