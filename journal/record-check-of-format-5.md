@@ -62,8 +62,8 @@ In the two long runs, 232 reads had a delta that only a lease explains, 16,813 c
 | Flag | Verdict |
 | --- | --- |
 | A transaction got 72000 after `TRUNCATE HISTORY` had passed its delta | As the manual says. The rule now accepts just that case |
-| A lone `SET (read_lease)` got 40001 on a gateway that had been cut off for 6 s | Nothing was saved. The manual says that it runs once more, and the record cannot show whether it did. The cause is open, and the rule stays |
-| A small statement got 40001 with no fault, 5 s after the version rose | Nothing was saved. The gateway's log shows that the catalog was not answering it then. The rule stays |
+| A lone `SET (read_lease)` got 40001 on a gateway that had been cut off for 6 s | Nothing was saved. A bug: `ALTER TABLE` runs its steps itself, and so had missed the second try that other lone definitions get. It now has that try as a whole (`OutcomesTest`) |
+| A small statement got 40001 with no fault, 5 s after the version rose | Nothing was saved, and the error is right. The gateway had stalled for 2 s, and the statement had opened a write, so it held its table. Two such writes ended while that gateway's others stayed open, which fits only the [rollback of stranded writes](healing-by-need.md); no log records that. It does not run again, since its gateway cannot tell that rollback from `cancel_write` |
 | Two copies lacked a delta after `await_applied` | Both were built in that same second, on a node that was getting its share back. The manual lets the old copy count, and the rule now does too |
 
 A first rule against 55P03 among small statements was also too strict: the manual allows it once the holder has scanned or waited long. It now asks that the holder be 0.2 s old.

@@ -293,7 +293,7 @@ final class Dispatch {
 
   private CompletableFuture<Result> define(boolean last, Supplier<Result> statement) {
     OwnDefinitions definitions = session.definitions();
-    return writing(() -> last ? definitions.runLast(statement) : definitions.run(statement, false));
+    return writing(() -> definitions.runWhole(() -> definitions.run(statement, last), last));
   }
 
   private CompletableFuture<Result> drop(

@@ -47,6 +47,40 @@ class OutcomesTest extends GatewayTest {
   }
 
   @Test
+  void soDoesALoneAlterTableWithAllItsSteps() throws SQLException {
+    String options = "SELECT read_lease, hot_history FROM sys.tables WHERE table_name = '#'";
+    giveUpWritesBefore(2);
+    one.run("ALTER TABLE # SET (read_lease = '50ms')");
+    assertThat(two.run(options)).isEqualTo("50ms,null");
+    // Each step is a command, and the fourth commits.
+    for (int command = 2; command <= 4; command++) {
+      giveUpWritesBefore(command);
+      one.run(
+          "ALTER TABLE # SET (read_lease = '6%1$sms'), SET (hot_history = '%1$s deltas')"
+              .formatted(command));
+      assertThat(two.run(options)).isEqualTo("6%1$sms,%1$s deltas".formatted(command));
+    }
+    giveUpWritesBefore(2);
+    one.run("ALTER TABLE # TRUNCATE HISTORY BEFORE DELTA " + two.run("SELECT read_delta()"));
+  }
+
+  @Test
+  void anAlterTableThatHoldsItsTableOrIsCancelledOrIsNotAloneDoesNotRunAgain() throws SQLException {
+    String setLease = "ALTER TABLE # SET (read_lease = '50ms')";
+    giveUpWritesBefore(3);
+    one.refuses(SqlState.ROLLED_BACK, setLease + ", ADD more int");
+    cancelWritesBefore(2);
+    one.refuses(SqlState.ROLLED_BACK, setLease);
+    one.run("BEGIN");
+    giveUpWritesBefore(2);
+    one.refuses(SqlState.ROLLED_BACK, setLease);
+    one.run("ROLLBACK");
+    assertThat(two.run("SELECT read_lease FROM sys.tables WHERE table_name = '#'"))
+        .isEqualTo("null");
+    one.run("ALTER TABLE # ADD more int");
+  }
+
+  @Test
   void aLoneDefinitionWhoseWriteIsCancelledDoesNotRunAgain() throws SQLException {
     for (int command = 2; command <= 3; command++) {
       cancelWritesBefore(command);

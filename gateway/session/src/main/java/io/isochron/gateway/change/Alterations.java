@@ -61,6 +61,13 @@ public final class Alterations {
    */
   public static Result run(SessionState session, Statement.AlterTable statement, boolean last) {
     boolean namesDropped = truncatesUnderFreeName(session, statement);
+    return session
+        .definitions()
+        .runWhole(() -> runSteps(session, statement, namesDropped, last), last);
+  }
+
+  private static Result runSteps(
+      SessionState session, Statement.AlterTable statement, boolean namesDropped, boolean last) {
     for (var rest = AlterationSteps.of(statement.alterations()).iterator(); rest.hasNext(); ) {
       AlterationSteps.Step next = rest.next();
       var _ =

@@ -139,12 +139,17 @@ public final class OwnDefinitions {
   }
 
   /**
-   * Runs a whole statement with which its transaction ends. The catalog rolls back the writes of a
-   * gateway that it has not heard for a while, and then a statement that is alone runs once more.
-   * One that held a table, a label or an advisory lock does not, since others may have wanted that.
-   * Nor does one beside temporary tables, of which the session keeps notes.
+   * Runs a whole statement, each of whose steps goes through {@link #run}. The catalog rolls back
+   * the writes of a gateway that it has not heard for a while, and then a statement that is alone
+   * runs once more. One that held a table, a label or an advisory lock does not, since others may
+   * have wanted that. Nor does one beside temporary tables, of which the session keeps notes.
+   *
+   * @param last whether its transaction ends with it
    */
-  public Result runLast(Supplier<Result> statement) {
+  public Result runWhole(Supplier<Result> steps, boolean last) {
+    if (!last) {
+      return steps.get();
+    }
     Transaction transaction = session.transaction();
     Catalog catalog = session.cluster().catalog();
     long began = catalog.state().index();
@@ -154,7 +159,7 @@ public final class OwnDefinitions {
             && !session.advisoryLocks().holdsAny()
             && session.temporary().name() == null;
     try {
-      return run(statement, true);
+      return steps.get();
     } catch (IsochronException e) {
       repeatable &= !heldTables && session.temporary().name() == null;
       if (!repeatable || e.state() != SqlState.ROLLED_BACK || catalog.lastMarkedDown() <= began) {
@@ -164,7 +169,7 @@ public final class OwnDefinitions {
     transaction.release(session.settings());
     transaction.forgetSnapshot();
     rolledBack();
-    return run(statement, true);
+    return steps.get();
   }
 
   private Result runOnLatest(Supplier<Result> statement) {
