@@ -15,6 +15,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    UrlPasswords.hideOnStandardError(args);
     try {
       Arguments.requireIntact(args);
     } catch (IsochronException e) {
