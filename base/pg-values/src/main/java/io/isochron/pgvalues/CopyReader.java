@@ -98,7 +98,7 @@ public final class CopyReader {
             : options.isBinary()
                 ? new TupleCutter(names.size(), context)
                 : new LineCutter(options, this::checkHeader);
-    return new CopySplitter(cutter, options.encoding(), context, segmentBytes, SPARES, sink);
+    return new CopySplitter(cutter, options, context, segmentBytes, SPARES, sink);
   }
 
   /**

@@ -29,6 +29,7 @@ public final class CopySplitter {
 
   private final RowCutter cutter;
   private final CopyEncoding encoding;
+  private final boolean hasQuotes;
   private final CopyErrorContext context;
   private final Consumer<Segment> sink;
   private final int segmentBytes;
@@ -39,14 +40,15 @@ public final class CopySplitter {
 
   CopySplitter(
       RowCutter cutter,
-      CopyEncoding encoding,
+      CopyOptions options,
       CopyErrorContext context,
       int segmentBytes,
       BufferPool<byte[]> spares,
       Consumer<Segment> sink) {
     this.spares = spares;
     this.cutter = cutter;
-    this.encoding = encoding;
+    this.encoding = options.encoding();
+    this.hasQuotes = options.isCsv();
     this.context = context;
     this.sink = sink;
     this.segmentBytes = segmentBytes;
@@ -97,10 +99,13 @@ public final class CopySplitter {
     int used = size < segmentBytes ? 0 : cutter.cut(buffer, size, false, segments);
     int rest = size - used;
     if (rest >= MAX_ROW_BYTES) {
+      IsochronException error =
+          SqlState.LIMIT_EXCEEDED.error(
+              "a row in COPY is longer than the limit of " + (MAX_ROW_BYTES >> 20) + " MB");
       throw context.atLine(
-          SqlState.LIMIT_EXCEEDED
-              .error("a row in COPY is longer than the limit of " + (MAX_ROW_BYTES >> 20) + " MB")
-              .with(IsochronException.Field.HINT, "Look for a quote that is never closed."),
+          hasQuotes
+              ? error.with(IsochronException.Field.HINT, "Look for a quote that is never closed.")
+              : error,
           cutter.nextLine());
     }
     // Doubling keeps a small COPY small, and the rescans of a long row linear in its length.

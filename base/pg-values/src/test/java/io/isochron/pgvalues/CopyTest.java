@@ -221,7 +221,21 @@ class CopyTest {
             IsochronException.class,
             () -> read("format=csv", SMALL, data, CopySplitter.SEGMENT_BYTES));
     assertThat(error.state()).isEqualTo(SqlState.LIMIT_EXCEEDED);
-    assertThat(error.fields()).containsEntry(Field.CONTEXT, "COPY t, line 2");
+    assertThat(error.fields())
+        .containsEntry(Field.CONTEXT, "COPY t, line 2")
+        .containsKey(Field.HINT);
+  }
+
+  @Test
+  void aLongRowOfAFormatWithoutQuotesGetsNoHintAboutThem() {
+    byte[] data = new byte[CopySplitter.MAX_ROW_BYTES + 100];
+    Arrays.fill(data, (byte) 'x');
+    IsochronException error =
+        catchThrowableOfType(
+            IsochronException.class,
+            () -> read("format=text", SMALL, data, CopySplitter.SEGMENT_BYTES));
+    assertThat(error.state()).isEqualTo(SqlState.LIMIT_EXCEEDED);
+    assertThat(error.fields()).doesNotContainKey(Field.HINT);
   }
 
   @Test
