@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,8 +64,12 @@ class ImportTest extends OnCluster {
   }
 
   private ProcessBuilder command(String user, String schema, String... more) {
+    return commandFor("postgres", user, schema, more);
+  }
+
+  private ProcessBuilder commandFor(String database, String user, String schema, String... more) {
     List<String> arguments = new ArrayList<>(List.of("import", "--schema", schema, "--from"));
-    arguments.add("postgres://%s@127.0.0.1:%s/postgres".formatted(user, port));
+    arguments.add("postgres://%s@127.0.0.1:%s/%s".formatted(user, port, database));
     arguments.addAll(List.of(more));
     ProcessBuilder builder = Run.builder(cluster.folder(), ".", arguments.toArray(String[]::new));
     builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
@@ -234,6 +239,18 @@ class ImportTest extends OnCluster {
     first.run("DROP TABLE misfit.fine");
     run("misfit").succeeded();
     assertEqualToSource("SELECT * FROM misfit.fine", "SELECT * FROM misfit.bad");
+  }
+
+  @Test
+  void anErrorInReadingTheSourceNamesItsTable() throws Exception {
+    source.run("CREATE DATABASE bytes TEMPLATE template0 ENCODING 'SQL_ASCII' LOCALE 'C'");
+    String url = "jdbc:postgresql://127.0.0.1:" + port + "/bytes";
+    try (Client bytes = new Client(DriverManager.getConnection(url, "postgres", password))) {
+      bytes.run(
+          "CREATE SCHEMA latin", "CREATE TABLE latin.towns AS SELECT 'Troms' || E'\\xf8' AS name");
+    }
+    assertThat(Run.of(commandFor("bytes", "postgres", "latin")).failed())
+        .contains("table latin.towns: the source", "invalid byte sequence");
   }
 
   @Test

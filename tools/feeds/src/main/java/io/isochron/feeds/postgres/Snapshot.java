@@ -54,13 +54,19 @@ final class Snapshot implements AutoCloseable {
   /** One of the connections, for the time of a {@link Use}. */
   final class Reader {
     private final Connection connection;
+    private final String table;
 
-    private Reader(Connection connection) {
+    private Reader(Connection connection, String table) {
       this.connection = connection;
+      this.table = table;
     }
 
     List<List<String>> rows(String query) {
-      return Snapshot.this.rows(connection, query);
+      try {
+        return execute(connection, query);
+      } catch (SQLException e) {
+        throw failed(table, e);
+      }
     }
 
     void copy(String query, Lines lines) throws SQLException {
@@ -84,7 +90,7 @@ final class Snapshot implements AutoCloseable {
             .getCopyAPI()
             .copyOut("COPY (" + query + ") TO STDOUT");
       } catch (SQLException e) {
-        throw failed(e);
+        throw failed(table, e);
       }
     }
 
@@ -92,7 +98,7 @@ final class Snapshot implements AutoCloseable {
       try {
         return out.readFromCopy();
       } catch (SQLException e) {
-        throw failed(e);
+        throw failed(table, e);
       }
     }
   }
@@ -214,10 +220,10 @@ final class Snapshot implements AutoCloseable {
       Connection connection = Objects.requireNonNullElseGet(idle.poll(), this::open);
       try {
         if (join(connection, table)) {
-          use.with(new Reader(connection));
+          use.with(new Reader(connection, table));
         } else {
           // A change of definition is queued behind the holder's lock, and so only that gets by.
-          readOnHolder(use);
+          readOnHolder(table, use);
         }
         rows(connection, "ROLLBACK");
       } catch (SQLException | RuntimeException e) {
@@ -230,10 +236,10 @@ final class Snapshot implements AutoCloseable {
     }
   }
 
-  private void readOnHolder(Use use) {
+  private void readOnHolder(String table, Use use) {
     synchronized (holder) {
       try {
-        use.with(new Reader(holder));
+        use.with(new Reader(holder, table));
       } catch (SQLException e) {
         // It may be halfway through a COPY, so that no second try could use it.
         cut(holder);
@@ -253,12 +259,16 @@ final class Snapshot implements AutoCloseable {
       if (ServerError.is(e, SqlState.TABLE_BUSY)) {
         return false;
       }
-      throw failed(e);
+      throw failed(table, e);
     }
   }
 
   private IsochronException failed(SQLException cause) {
     return SqlState.IO_ERROR.error("the source " + url + ": " + Sql.describe(cause), cause);
+  }
+
+  private IsochronException failed(String table, SQLException cause) {
+    return SqlState.IO_ERROR.error("table " + table + ": " + failed(cause).getMessage(), cause);
   }
 
   private void cut(Connection connection) {
