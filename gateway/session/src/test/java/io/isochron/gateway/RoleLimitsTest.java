@@ -13,6 +13,7 @@ import java.io.Writer;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,7 @@ final class RoleLimitsTest extends WithUsers {
       "(SELECT i FROM generate_series(1, 400000) i ORDER BY -i OFFSET 1) s";
   private static final String REPORT = "SELECT count(i) FROM " + SORTED;
   private static final String ENDLESS_REPORT = ENDLESS + " + (" + REPORT + ")";
+  private static final long HEAP_BYTES_A_TURN = 384 << 20;
   private static final String LIMITS =
       "SELECT * FROM sys.limits WHERE user_name LIKE '#\\_%' ORDER BY 1, 2";
 
@@ -196,6 +198,26 @@ final class RoleLimitsTest extends WithUsers {
     assertThat(holder.run(REPORT)).isEqualTo("399999");
     holder.run("SELECT pg_advisory_unlock_all()");
     assertThat(waiting.join()).isNull();
+  }
+
+  @Test
+  void reportsThatWaitForALockGiveUpTheirGatewaysTurns() throws SQLException, InterruptedException {
+    one.run("ALTER ROLE #_ann SET statement_timeout = '60s'");
+    Sql holder = logIn(0, "ann", PASSWORD);
+    long key = table.hashCode();
+    holder.run("SELECT pg_advisory_lock(%d)".formatted(key));
+    long turns = Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_TURN;
+    List<CompletableFuture<Throwable>> waiting = new ArrayList<>();
+    while (waiting.size() < turns) {
+      waiting.add(
+          begin(
+              logIn(0, "ann", PASSWORD),
+              "SELECT pg_advisory_xact_lock(%d + 0 * (%s))".formatted(key, REPORT)));
+    }
+    awaitSessions("ann", "wait_event = 'advisory' HAVING count(*) = " + turns);
+    assertThat(holder.run(REPORT)).isEqualTo("399999");
+    holder.run("SELECT pg_advisory_unlock_all()");
+    assertThat(waiting).allSatisfy(it -> assertThat(it.join()).isNull());
   }
 
   @Test

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
 import io.isochron.executor.exchange.ReportPool;
+import io.isochron.executor.exchange.ReportUser;
 import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.exchange.Sizes;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -52,6 +54,31 @@ class FairReportsTest {
     third.join().close();
     second.close();
     assertThat(pool.freeTurns()).isEqualTo(2);
+  }
+
+  @Test
+  void aReportThatWaitsForALockGivesItsTurnToTheLine() {
+    AtomicBoolean waitsForLock = new AtomicBoolean();
+    ReportUser session =
+        new ReportUser() {
+          @Override
+          public String name() {
+            return "ann";
+          }
+
+          @Override
+          public boolean waitsForLock() {
+            return waitsForLock.get();
+          }
+        };
+    try (Resources _ = admitted("ann");
+        Resources waiter = pool.lease(session)) {
+      waiter.admit(() -> {});
+      CompletableFuture<Resources> next = queued("ann");
+      waitsForLock.set(true);
+      next.join().close();
+      assertThat(pool.freeTurns()).as("the other report has kept its turn").isEqualTo(1);
+    }
   }
 
   @Test
