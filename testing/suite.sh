@@ -19,7 +19,7 @@ put_slowest_first() {
 options=(-T $((cores < 4 ? 1 : cores / 4)))
 if ((cores >= 32 && memory_gb >= 100)); then
   for module in simulation system-tests torture; do put_slowest_first $module; done
-  options+=(-Dfault-tests.jvms=3 -Dsystem-tests.jvms=5 -Dsimulation-tests.jvms=4 -Dquery-tests.jvms=4
+  options+=(-Dfault-tests.jvms=3 -Dsystem-tests.jvms=5 -Dsimulation-tests.jvms=3 -Dquery-tests.jvms=4
     -Dsurefire.runOrder=balanced -Dsurefire.runOrder.statisticsFile.checksum=times)
 fi
 

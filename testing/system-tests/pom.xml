@@ -88,28 +88,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <!-- These nodes live for a minute, so their optimizing compilers would cost more than they save. -->
-    <profile>
-      <id>brief-nodes</id>
-      <activation>
-        <property>
-          <name>!env.ISOCHRON_JAVA_OPTS</name>
-        </property>
-      </activation>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-surefire-plugin</artifactId>
-            <configuration>
-              <environmentVariables>
-                <ISOCHRON_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</ISOCHRON_JAVA_OPTS>
-              </environmentVariables>
-            </configuration>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>
