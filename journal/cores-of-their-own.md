@@ -74,12 +74,22 @@ Four more hosts gave these, with the [new pacing of upkeep](upkeep-without-flood
 
 So the gateway's core alone did not make the write quicker, as the short trials had suggested, and the idle class is still needed; we suspect for a busy gateway's second loop.
 
-Three alternating pairs with 5a460f46 are in [Performance](../docs/performance.md#on-separate-machines). In the two runs with nothing stolen, one on each side, the worst p99 was 2.2 ms against 6.7, the median delta 4.7 s against 3.3, and the worst 5.4 against 5.1.
+Three alternating pairs with 5a460f46 had worst deltas of 5.1, 5.4 and 8.2 s against 5.8, 4.6 and 5.1. In the two runs with nothing stolen, one on each side, the worst p99 was 2.2 ms against 6.7, the median delta 4.7 s against 3.3, and the worst 5.4 against 5.1.
 In another run five deltas had a p99 of 18 to 232 ms with only 0.5% stolen, as four had in the run before it without own cores; we did not trace that. A single polled loop may be more open to a stalled core than two that sleep.
 The pairs include the other changes of the day, and no calm pair has isolated this one. On three machines of eight cores, with 3% stolen, p99 was 4 to 19 ms.
 
-**The write pays a tenth to two fifths:** bulk work has 16 of the 24 cores, where it had 17.5, and is interrupted less. The goal for the write is stated with the read goal met, so we chose the reads.
-The trials' code is on the branch `trial-polling`.
+**The write seemed to pay a tenth to two fifths:** bulk work has 16 of the 24 cores, where it had 17.5, and is interrupted less. The goal for the write is stated with the read goal met, so we chose the reads.
+The trials' code was not kept.
+
+Six more runs then isolated the change, by switching it between one delta and the next in a running cluster. In the five in which the host took under 0.3% of the time:
+
+| | Deltas | Mean, s | Median p99, ms |
+| --- | --: | --: | --: |
+| No cores of their own | 20 | 3.20 | 4.0 |
+| Only the gateway's loop | 10 | 3.49 | 2.9 |
+| **Both loops** | 18 | 3.47 | 2.0 |
+
+So the price is 8%, and the two fifths were the hosts' noise. It stays.
 
 With the loops on their own cores, four changes to the write were tried in one cluster, four deltas each: pieces of 32 MB in the loader, messages of 1 MB, echoes only behind a half-full window, and no pacing of clients.
 None showed beside the noise. A delta's time followed the upkeep that ran during it: 2.7 to 3.1 s beside under 3 CPU-seconds, and 4.0 to 4.5 beside 10. All four were dropped.

@@ -66,7 +66,10 @@ What gained nothing, or was left:
 - The wait of 100 s in `LoadProgressTest`. It uses no core, and no cluster test waits for it now.
 - An archive of the nodes' classes. It needs a class path that begins with jars, and the tests' begins with folders.
 
-`PinnedRecordsTest` failed in the first trial, because ArchUnit knows test classes by the folder `target/test-classes`. Each build's folder now ends in `target`.
+**The four builds failed, and are deleted.** In their one whole trial the load average passed 1,200, all 125 GB were used, and the kernel killed two JVMs. Eight tests failed, all in classes that were running through that stall.
+After 21 minutes only 10 of 44 system test classes had ended. The suite is bound by CPU, not by Maven's order.
+
+It is one build again, with three JVMs for faults, five for system tests and three for the simulation, and the slowest classes first. That took SUITE_MINUTES minutes, and left 12 GB of memory at the least.
 
 ## What the frozen rules excuse
 

@@ -5,7 +5,7 @@ The job is ten deltas of 10 million rows into a table of 50 million, under 20,00
 
 Phases come from the nodes' milestones (`ISOCHRON_TIMELINE`). Cores, links and the disk were sampled from `/proc` every 50 ms, and each thread's time before and after each delta. Every run checked the last version's totals on all four engines.
 "Before" is f3137fde. "After" has the changes below, the [proof with the lookup](votes-with-lookups.md) and [results in the log](logging-results.md). **Each column is one run, on a host of its own.** Three runs before had medians of 4.0, 4.2 and 4.9 s, and two after 3.0 and 3.9; the slowest were each a host's first.
-The alternating pairs are in [Performance](../docs/performance.md#on-separate-machines).
+Later alternating pairs are in [Performance](../docs/performance.md#on-separate-machines).
 
 ## The limit
 
