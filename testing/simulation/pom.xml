@@ -15,8 +15,6 @@
 
   <properties>
     <forkCount>${simulation-tests.jvms}</forkCount>
-    <!-- A world runs on one thread. -->
-    <tests.jvmOptions>-XX:+UseSerialGC</tests.jvmOptions>
   </properties>
 
   <dependencies>

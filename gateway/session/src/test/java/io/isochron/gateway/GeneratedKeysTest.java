@@ -77,6 +77,23 @@ class GeneratedKeysTest extends GatewayTest {
   }
 
   @Test
+  void anInsertOfSeveralBatchesKeepsAllItsNumbersIfItRunsAgain() throws SQLException {
+    one.run("CREATE TABLE #s (id SERIAL PRIMARY KEY, name TEXT) WITH (shards = 2)");
+    LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
+    catalog.intercept(
+        command -> {
+          if (command instanceof Command.TakeNumbers) {
+            catalog.behave();
+            assertThatNoException()
+                .isThrownBy(() -> two.run("ALTER TABLE #s ADD COLUMN note TEXT"));
+          }
+          return command;
+        });
+    one.run("INSERT INTO #s (name) SELECT 'x' FROM generate_series(1, 5000)");
+    assertThat(one.run("SELECT min(id), max(id) FROM #s")).isEqualTo("1,5000");
+  }
+
+  @Test
   void twoPartsThatDrawOneNumberAreRefused() throws SQLException {
     String write = begin();
     part(write, 0).run(DRAWN);

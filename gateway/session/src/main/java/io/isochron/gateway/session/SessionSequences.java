@@ -33,7 +33,15 @@ import org.jspecify.annotations.Nullable;
 /** A session's use of sequences. No rollback undoes any of it. Thread-safe; its calls block. */
 public final class SessionSequences {
   /** Numbers that the session has taken under a definition, and has not used yet. */
-  private record Range(Sequence sequence, long next, long count) {}
+  private record Range(Sequence sequence, long next, long count) {
+    /** Both as one, if no number lies between them, or else the later. */
+    Range followedBy(Range later) {
+      boolean adjoins =
+          sequence.equals(later.sequence)
+              && later.next == next + count * sequence.options().increment();
+      return adjoins ? new Range(sequence, next, count + later.count) : later;
+    }
+  }
 
   private final SessionState session;
   private final ReentrantLock lock = new ReentrantLock();
@@ -41,8 +49,11 @@ public final class SessionSequences {
   private final Map<Integer, Long> current = new ConcurrentHashMap<>();
   private volatile int lastUsed;
 
-  /** For each sequence, the last numbers that the running statement has been given. */
+  /** For each sequence, the last unbroken numbers that the running statement has been given. */
   private final Map<Integer, Range> drawn = new ConcurrentHashMap<>();
+
+  /** Those of the present try alone. */
+  private final Map<Integer, Range> drawnInThisTry = new ConcurrentHashMap<>();
 
   /** Those of its earlier try, which it gets again. They end with the statement. */
   private final Map<Integer, Range> returned = new ConcurrentHashMap<>();
@@ -90,12 +101,13 @@ public final class SessionSequences {
       stock = cached;
     }
     long used = Math.min(wanted, range.count);
-    drawn.put(sequence.id(), new Range(sequence, range.next, used));
+    Range given = new Range(sequence, range.next, used);
+    drawn.put(sequence.id(), drawnInThisTry.merge(sequence.id(), given, Range::followedBy));
     for (int i = 0; i < used; i++) {
       numbers.append(range.next + i * options.increment());
     }
     if (lent != null) {
-      lent.add(new Range(sequence, range.next, used));
+      lent.add(given);
     }
     Range rest = new Range(sequence, range.next + used * options.increment(), range.count - used);
     if (rest.count > 0 && isAgain) {
@@ -120,6 +132,7 @@ public final class SessionSequences {
           }
           var _ = run(new Command.SetCounter(sequence, write(), value, isCalled, session.actor()));
           drawn.remove(sequence.id());
+          drawnInThisTry.remove(sequence.id());
           returned.remove(sequence.id());
           cached.remove(sequence.id());
           takenBack.remove(sequence.id());
@@ -156,6 +169,7 @@ public final class SessionSequences {
   /** Runs a statement that may {@link #repeat}. */
   public <T> T repeatable(Supplier<T> statement) {
     drawn.clear();
+    drawnInThisTry.clear();
     noteStart();
     try {
       return statement.get();
@@ -172,6 +186,7 @@ public final class SessionSequences {
    */
   public void repeat(boolean keepsNumbers) {
     goBackToStart();
+    drawnInThisTry.clear();
     if (keepsNumbers) {
       returned.putAll(drawn);
     }
