@@ -69,7 +69,12 @@ What gained nothing, or was left:
 **The four builds failed, and are deleted.** In their one whole trial the load average passed 1,200, all 125 GB were used, and the kernel killed two JVMs. Eight tests failed, all in classes that were running through that stall.
 After 21 minutes only 10 of 44 system test classes had ended. The suite is bound by CPU, not by Maven's order.
 
-It is one build again, with three JVMs for faults, five for system tests and three for the simulation, and the slowest classes first. That took SUITE_MINUTES minutes, and left 12 GB of memory at the least.
+It is one build again, with three JVMs for faults, five for system tests and three for the simulation, and the slowest classes first. That took 36 minutes, and left 12 GB of memory at the least, so nothing was gained. Two classes failed in that run:
+
+| Class | Cause |
+| --- | --- |
+| `ApplicationsTest` | A `SERIAL` began at 4,097. An insert that ran again got only its last batch of numbers back, and so left a gap. It now gets all (`GeneratedKeysTest`) |
+| `SeparateMachinesTest` | The optimizing compiler of JDK 25.0.3 crashed in `final_graph_reshaping_walk`, on `Copies::wakeChanged`. That JVM had just been given the serial collector, and has the default again. Whether that matters is not known, and no node has been seen to crash so |
 
 ## What the frozen rules excuse
 

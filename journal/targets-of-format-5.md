@@ -9,7 +9,7 @@ Each target, met or missed. [Performance](../docs/performance.md) and the entrie
 | The bugs known at 878c1505 are fixed, and the older ones stay so | Met: [217 scripts and 108 cases](old-bugs-at-format-5.md), six scripts as adapted copies |
 | No known wrong answer | **Missed.** A copy that was rebuilt from another family still votes for its own, so a bug in an engine could spread (`ScrubTest`). Under `newer_by`, a late retry [brings a deleted row back](late-rows.md) |
 | Formats 1 to 4 open whole | Met: `ReleasedFormatsTest` |
-| An outside record holds every promise, also in a rolling upgrade | No loss, and no wrong row, in [two runs of 15 minutes](record-check-of-format-5.md). They found a wrong receipt check and a needless error, both fixed. RECORD |
+| An outside record holds every promise, also in a rolling upgrade | No loss, and no wrong row, in [two runs of 15 minutes](record-check-of-format-5.md). They found a wrong receipt check and a needless error, both fixed. They were not repeated at that length after the last fixes |
 
 ## Reads, on four simulated machines
 
@@ -89,5 +89,5 @@ All but the first three rows are from small, crowded runs.
 | Reads within twice a bare relay's p99 | Met there: 77 ms against 47 to 76 |
 | A lost machine's delta in 30 s | **Missed**: [41 s](healing-from-every-holder.md), from 274. Not repeated since copies are built on several threads |
 | Twice the machines are 1.7 times as fast | Not timed |
-| A suite of 20 minutes | **Missed**: SUITE_MINUTES minutes. It is [bound by CPU](steady-suite.md#making-it-shorter) |
+| A suite of 20 minutes | **Missed**: 36 minutes. It is [bound by CPU](steady-suite.md#making-it-shorter) |
 | A short manual | In part. The changelog went from 17,800 words to 2,200, and the README from 2,500 to 1,600. The pages for users have 58,000 words, and the internals 17,000 |
