@@ -9,7 +9,7 @@ Each target, met or missed. [Performance](../docs/performance.md) and the entrie
 | The bugs known at 878c1505 are fixed, and the older ones stay so | Met: [217 scripts and 108 cases](old-bugs-at-format-5.md), six scripts as adapted copies |
 | No known wrong answer | **Missed.** A copy that was rebuilt from another family still votes for its own, so a bug in an engine could spread (`ScrubTest`). Under `newer_by`, a late retry [brings a deleted row back](late-rows.md) |
 | Formats 1 to 4 open whole | Met: `ReleasedFormatsTest` |
-| An outside record holds every promise, also in a rolling upgrade | No loss, and no wrong row, in [two runs of 15 minutes](record-check-of-format-5.md). They found a wrong receipt check and a needless error, both fixed. They were not repeated at that length after the last fixes |
+| An outside record holds every promise, also in a rolling upgrade | No loss, and no wrong row, in [two runs of 15 minutes](record-check-of-format-5.md). They found a wrong receipt check and a needless error, both fixed. After the last fixes every rule held in a run of four minutes without shared memory, with 25,581 commits and 28 faults |
 
 ## Reads, on four simulated machines
 
